@@ -91,9 +91,7 @@ public final class Cluster implements AutoCloseable {
     supervisor = new VoterSupervisor(voter, membership, electionPolicy);
     LeaderPlacement placement = new LeaderPlacement();
     LogService log = new LogService(exchange, voter, state, membership, placement::recordSave);
-    queryLog =
-        new ReplicatedQueryLog(
-            exchange, membership, state, new DeliveryJournal(dataDirectory, exchange));
+    queryLog = new ReplicatedQueryLog(exchange, membership, state);
     takeovers = new TakeoverScheduler(exchange, membership, state, log);
     leaderTasks = new LeaderTasks(voter, state, membership, log, placement);
     diskMonitor = new DiskMonitor(dataDirectory, System::nanoTime, membership::setDiskProblem);
@@ -238,7 +236,7 @@ public final class Cluster implements AutoCloseable {
         usersOverBudget,
         regionProber.getRttMillis(),
         serverChecker.getFindings());
-    queryLog.checkConnection();
+    queryLog.observeLeader();
   }
 
   private void startLeaderTask(String name, LeaderTask task) {

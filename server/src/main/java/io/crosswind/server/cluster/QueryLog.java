@@ -35,18 +35,6 @@ public interface QueryLog {
   }
 
   /**
-   * Returns whether the log has failed this attempt or given it to another node. It answers at once
-   * unless this node has been paused or cut off since {@code startNanos}, and false if unsure.
-   */
-  boolean isSuperseded(QueryReport report, long startNanos);
-
-  /**
-   * Tells the nodes that would fail a streamed query after this node's crash that it has succeeded.
-   * Unlike {@link #finishQuery}, which must follow, this takes no round trip.
-   */
-  void announceDelivery(QueryReport finalReport);
-
-  /**
    * Blocks. Gives this node's attempt at a stored query to another node, which takes it over.
    * Returns false if no other node is available or the attempt no longer owns the query. May be
    * called while the save is still in flight.
@@ -67,7 +55,8 @@ public interface QueryLog {
 
   /**
    * Returns the time since the query ended or, if it is unfinished, was submitted. Blocks if the
-   * wall clock says that this exceeds a minute: the log's monotonic clock must then confirm it.
+   * wall clock says that this exceeds a minute and any retention time: the log's monotonic clock
+   * must then confirm it.
    */
   Duration measureAge(QueryReport report);
 

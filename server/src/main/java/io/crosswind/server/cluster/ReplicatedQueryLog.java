@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -49,10 +50,6 @@ final class ReplicatedQueryLog implements QueryLog {
   /** Long enough for a leader's failure to be detected and another to be elected. */
   private static final Duration ELECTION_GRACE = Duration.ofSeconds(5);
 
-  /** A shorter pause cannot get this node counted as failed. */
-  private static final Duration MIN_PAUSE = Duration.ofSeconds(2);
-
-  private static final Duration RECONNECTION_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_OVERDUE_COMMAND_COUNT = 8;
   private static final Duration CACHE_RETENTION = Duration.ofMinutes(1);
   private static final int MAX_CACHED_CHARACTER_COUNT = 8 << 20;
@@ -61,7 +58,6 @@ final class ReplicatedQueryLog implements QueryLog {
   private final Exchange exchange;
   private final GossipMembership membership;
   private final ClusterState localState;
-  private final DeliveryJournal deliveries;
   private final CommandBatcher batcher =
       new CommandBatcher(batch -> commitCommand(batch, CALL_TIMEOUT, createElectionWait()));
   private final Timer saveTimer = Metrics.timer("crosswind.query_log.save");
@@ -83,16 +79,9 @@ final class ReplicatedQueryLog implements QueryLog {
   private volatile Set<String> activeVoters = Set.of();
   private volatile long leaderSeenNanos;
   private final AtomicInteger overdueCommandCount = new AtomicInteger();
-  private volatile long tickNanos = System.nanoTime();
-  private volatile long outageNanos = tickNanos;
   private volatile boolean isClosed;
 
-  ReplicatedQueryLog(
-      Exchange exchange,
-      GossipMembership membership,
-      ClusterState localState,
-      DeliveryJournal deliveries) {
-    this.deliveries = deliveries;
+  ReplicatedQueryLog(Exchange exchange, GossipMembership membership, ClusterState localState) {
     this.exchange = exchange;
     this.membership = membership;
     this.localState = localState;
@@ -134,56 +123,6 @@ final class ReplicatedQueryLog implements QueryLog {
       QueryReport finalReport, List<String> resultNodes, @Nullable ResultPage inlineResult) {
     return CompletableFuture.supplyAsync(
         () -> commitFinish(finalReport, resultNodes, inlineResult), Thread::startVirtualThread);
-  }
-
-  @Override
-  public boolean isSuperseded(QueryReport report, long startNanos) {
-    if (!hasQuorum()
-        || outageNanos - startNanos > 0
-        || System.nanoTime() - tickNanos > MIN_PAUSE.toNanos()) {
-      long deadlineNanos = System.nanoTime() + RECONNECTION_TIMEOUT.toNanos();
-      try {
-        return callLeader(
-                new LogService.Find(report.id()),
-                LogService.Queries.class,
-                RECONNECTION_TIMEOUT,
-                () -> System.nanoTime() - deadlineNanos < 0)
-            .queries()
-            .stream()
-            .map(SavedQuery::report)
-            .anyMatch(logged -> logged.attempt() > report.attempt() || logged.state().isFinal());
-      } catch (QueryException _) {
-        return false;
-      }
-    }
-    return false;
-  }
-
-  /** Called several times a second, by one thread. Also keeps {@link #hasQuorum} current. */
-  void checkConnection() {
-    long nowNanos = System.nanoTime();
-    if (!hasQuorum() || nowNanos - tickNanos > MIN_PAUSE.toNanos()) {
-      outageNanos = nowNanos;
-    }
-    tickNanos = nowNanos;
-  }
-
-  @Override
-  public void announceDelivery(QueryReport finalReport) {
-    String localNode = membership.getLocalNode();
-    var delivery = new TakeoverScheduler.Delivery(Reports.shrinkSummary(finalReport, ""));
-    deliveries.appendReport(delivery.report());
-    Set<String> nextLeaders =
-        membership
-            .findLeader()
-            .filter(leader -> !leader.equals(localNode))
-            .map(Set::of)
-            .orElse(activeVoters);
-    for (String node : nextLeaders) {
-      if (!node.equals(localNode) && membership.isAlive(node)) {
-        exchange.send(node, delivery, Exchange.Priority.REPLICATED);
-      }
-    }
   }
 
   @Override
@@ -272,6 +211,12 @@ final class ReplicatedQueryLog implements QueryLog {
             - report.submittedEpochMs()
             - Objects.requireNonNullElse(report.actualMs(), 0L);
     long maxMillis = LeaderTasks.CLOCK_INTERVAL.toMillis();
+    long retentionMillis =
+        TimeUnit.SECONDS.toMillis(membership.getConfig().limits().resultRetentionSeconds());
+    if (report.state().isFinal() && ageMillis < retentionMillis) {
+      // A result that has not expired stays readable without a quorum.
+      return Duration.ofMillis(Math.max(0, ageMillis));
+    }
     if (ageMillis > maxMillis) {
       maxMillis +=
           callLeader(
@@ -280,9 +225,8 @@ final class ReplicatedQueryLog implements QueryLog {
     return Duration.ofMillis(Math.clamp(ageMillis, 0, maxMillis));
   }
 
-  /** Stays true during an election, while a majority of voters is alive. */
-  @Override
-  public boolean hasQuorum() {
+  /** Called periodically, so that {@link #hasQuorum} knows when the leader was last seen. */
+  void observeLeader() {
     membership
         .findLeader()
         .flatMap(membership::findStatus)
@@ -290,6 +234,12 @@ final class ReplicatedQueryLog implements QueryLog {
           leaderSeenNanos = System.nanoTime();
           activeVoters = leader.role().activeVoters();
         });
+  }
+
+  /** Stays true during an election, while a majority of voters is alive. */
+  @Override
+  public boolean hasQuorum() {
+    observeLeader();
     Set<String> voters = activeVoters;
     return !isClosed
         && voters.stream().filter(membership::isAlive).count() > voters.size() / 2
@@ -329,7 +279,6 @@ final class ReplicatedQueryLog implements QueryLog {
 
   void close() {
     isClosed = true;
-    deliveries.close();
   }
 
   /** Blocks. After a refusal the command may still be applied. */

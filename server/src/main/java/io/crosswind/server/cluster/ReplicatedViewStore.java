@@ -2,11 +2,7 @@ package io.crosswind.server.cluster;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,27 +10,6 @@ import org.slf4j.LoggerFactory;
 record ReplicatedViewStore(ReplicatedQueryLog log, GossipMembership membership)
     implements ViewStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedViewStore.class);
-
-  @Override
-  public boolean compareAndSetView(
-      String name, @Nullable SavedView expected, @Nullable SavedView replacement) {
-    long id = ViewTransaction.createId();
-    SavedView current = membership.getViews().getTable().findView(name);
-    if (!Objects.equals(
-        current == null ? null : current.sql(), expected == null ? null : expected.sql())) {
-      return false;
-    }
-    commitTransaction(
-        new ViewTransaction(
-            id,
-            Map.of(name, current == null ? SavedView.ABSENT_VERSION : current.version()),
-            replacement == null ? List.of(name) : List.of(),
-            replacement == null
-                ? List.of()
-                : List.of(
-                    new SavedView(name, replacement.owner(), replacement.sql(), id, List.of()))));
-    return true;
-  }
 
   @Override
   public void commitTransaction(ViewTransaction transaction) {
@@ -66,11 +41,6 @@ record ReplicatedViewStore(ReplicatedQueryLog log, GossipMembership membership)
   public ViewSnapshot readLatestSnapshot() {
     updateCopy(log.commitOrRefuse(Command.Barrier.create()).viewTableVersion());
     return getSnapshot();
-  }
-
-  @Override
-  public List<SavedView> listViews() {
-    return membership.getViews().getTable().views();
   }
 
   @Override

@@ -1,11 +1,5 @@
 package io.crosswind.server.cluster;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toList;
-
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.Exchange;
@@ -25,7 +19,6 @@ import org.slf4j.LoggerFactory;
 /** On the leader, gives the unfinished queries of failed processes to live nodes. */
 final class TakeoverScheduler {
   private static final Logger LOGGER = LoggerFactory.getLogger(TakeoverScheduler.class);
-  private static final int MAX_DELIVERY_COUNT = 10_000;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
   /** Keeps one log entry below the size at which appends are no longer pipelined. */
@@ -35,17 +28,6 @@ final class TakeoverScheduler {
    * Tells the process with {@code incarnation} that it owns the query. It answers true or false.
    */
   record Takeover(SavedQuery query, long incarnation) {}
-
-  /** The final report of a streamed query, sent before the client gets the end of the result. */
-  record Delivery(QueryReport report) {}
-
-  /** A delivery is needed only until its commit, unless its sender fails first. */
-  private final Cache<String, QueryReport> deliveries =
-      Caffeine.newBuilder()
-          .maximumSize(MAX_DELIVERY_COUNT)
-          .expireAfterWrite(Duration.ofMinutes(5))
-          .executor(Runnable::run)
-          .build();
 
   private final Exchange exchange;
   private final GossipMembership membership;
@@ -64,8 +46,6 @@ final class TakeoverScheduler {
     this.membership = membership;
     this.state = state;
     this.log = log;
-    exchange.registerHandler(
-        Delivery.class, (_, delivery) -> deliveries.put(delivery.report().id(), delivery.report()));
   }
 
   void scheduleTakeovers() {
@@ -81,15 +61,10 @@ final class TakeoverScheduler {
         .keySet()
         .removeIf(id -> state.findQuery(id).map(LoggedQuery::isFinished).orElse(true));
     List<NodeConfig> available = membership.listAvailableNodes();
-    List<LoggedQuery> abandoned =
+    List<QueryReport> orphans =
         state.listUnfinishedQueries().stream()
             .filter(query -> isOrphaned(query) && !isOwnerAwaited(query))
-            .toList();
-    recoverDeliveries(abandoned);
-    List<QueryReport> orphans =
-        abandoned.stream()
             .map(LoggedQuery::getReport)
-            .filter(report -> !tryFinishDelivered(report))
             .limit(MAX_BATCH_CLAIM_COUNT)
             .toList();
     if (!orphans.isEmpty() && !available.isEmpty()) {
@@ -125,30 +100,6 @@ final class TakeoverScheduler {
     return membership.getIncarnation(report.node()) == query.ownerIncarnation()
         && membership.isWorthWaitingFor(
             report.node(), System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis));
-  }
-
-  /** Asks each owner that has restarted which of its streamed queries it had answered. */
-  private void recoverDeliveries(List<LoggedQuery> orphans) {
-    Map<String, List<String>> idsByOwner =
-        orphans.stream()
-            .filter(query -> !query.summary().isStored())
-            .map(LoggedQuery::getReport)
-            .filter(report -> membership.isAlive(report.node()))
-            .collect(groupingBy(QueryReport::node, mapping(QueryReport::id, toList())));
-    idsByOwner.forEach((owner, ids) ->
-        exchange
-            .call(owner, new DeliveryJournal.Find(ids), DeliveryJournal.Found.class, CALL_TIMEOUT)
-            .exceptionally(_ -> new DeliveryJournal.Found(List.of()))
-            .join()
-            .reports()
-            .forEach(report -> deliveries.put(report.id(), report)));
-  }
-
-  /** Returns whether the failed owner had announced that the client got the whole result. */
-  private boolean tryFinishDelivered(QueryReport report) {
-    QueryReport delivered = deliveries.getIfPresent(report.id());
-    return delivered != null
-        && log.commitCommand(Command.Finish.create(delivered, List.of())).isAccepted();
   }
 
   /** A new leader delivers every claim again, because its predecessor may have failed to. */

@@ -70,7 +70,7 @@ record ViewTable(long version, List<SavedView> views, long transactionId) {
   boolean isWithinLimits() {
     return views.size() <= MAX_VIEW_COUNT
         && views.stream().allMatch(view -> view.sql().length() <= MAX_SQL_LENGTH)
-        && views.stream().mapToLong(view -> view.sql().length()).sum() <= MAX_TOTAL_SQL_LENGTH;
+        && views.stream().mapToLong(SavedView::countCharacters).sum() <= MAX_TOTAL_SQL_LENGTH;
   }
 
   static QueryException createLimitError() {

@@ -39,7 +39,7 @@ public final class JsonRows {
                     : countEscapeBytes(columns[index], batch.rowCount()))
             .toArray();
     byte[] json =
-        LargeArrays.allocateBytes(
+        LargeArrays.allocateBatchBuffer(
             Math.toIntExact(
                 text.getByteCount()
                     + IntStream.of(escapeByteCounts).sum()

@@ -33,7 +33,7 @@ final class ResultFile {
     long offset = file.size();
     byte[] bytes = RecordCodec.encodeStored(content.getClass(), content);
     ByteBuffer block =
-        ByteBuffer.wrap(LargeArrays.allocateBytes(BLOCK_HEADER_BYTE_COUNT + bytes.length));
+        ByteBuffer.wrap(LargeArrays.allocateBatchBuffer(BLOCK_HEADER_BYTE_COUNT + bytes.length));
     writeBytes(
         file, offset, block.putInt(bytes.length).putInt(computeChecksum(bytes)).put(bytes).array());
     return offset;
@@ -88,7 +88,7 @@ final class ResultFile {
       throw new IOException(
           "%d bytes at offset %d are outside the file".formatted(byteCount, offset));
     }
-    ByteBuffer buffer = ByteBuffer.wrap(LargeArrays.allocateBytes(byteCount));
+    ByteBuffer buffer = ByteBuffer.wrap(LargeArrays.allocateBatchBuffer(byteCount));
     while (buffer.hasRemaining()) {
       if (file.read(buffer, offset + buffer.position()) < 0) {
         throw new IOException("the file was truncated while it was being read");

@@ -23,7 +23,6 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -97,40 +96,6 @@ class ClusterTest {
       assertThat(cluster.listTakeovers())
           .extracting(query -> query.report().id())
           .containsExactlyInAnyOrderElementsOf(ids);
-    }
-  }
-
-  @Test
-  void deliveredQuerySucceedsAfterAllNodesHaveStoppedBeforeItsCommit() throws IOException {
-    try (TestCluster cluster =
-        new TestCluster(directory, TestConfigs.createConfig(directory, 3, "sources: []"))) {
-      for (String id : List.of("delivered", "running")) {
-        SavedQuery stored = createQuery(id, "n2", null);
-        cluster
-            .getLog("n2")
-            .saveQuery(
-                new SavedQuery(
-                    stored.report(), stored.settings(), false, null, List.of(), List.of(), 0))
-            .join();
-      }
-      List.of("n0", "n1").forEach(cluster::stopNode);
-      cluster
-          .getLog("n2")
-          .announceDelivery(TestCluster.createReport("delivered", "n2", 1, QueryState.SUCCEEDED));
-      Path journal = directory.resolve("n2", "deliveries.v1");
-      await().atMost(TIMEOUT).until(() -> Files.exists(journal) && Files.size(journal) > 0);
-      cluster.stopNode("n2");
-      Files.write(journal, new byte[] {0, 0, 0, 9, 1}, StandardOpenOption.APPEND);
-
-      List.of("n2", "n0", "n1").forEach(cluster::startNode);
-
-      await().atMost(TIMEOUT).until(() -> !cluster.listTakeovers().isEmpty());
-      assertThat(cluster.listTakeovers())
-          .extracting(query -> query.report().id())
-          .containsOnly("running");
-      cluster.awaitQuorum();
-      assertThat(cluster.getLog("n0").findQuery("delivered").orElseThrow().report().state())
-          .isEqualTo(QueryState.SUCCEEDED);
     }
   }
 

@@ -32,7 +32,7 @@ class ViewStoreTest {
       store.commitTransaction(createSave(second, SavedView.ABSENT_VERSION));
       assertConflict(store, createSave(createView("first", 14), SavedView.ABSENT_VERSION));
       store.commitTransaction(createSave(replacement, first.version()));
-      assertThat(store.listViews()).containsExactly(replacement, second);
+      assertThat(store.getSnapshot().views()).containsExactly(replacement, second);
       var oversized = new SavedView("long", "ana", "x".repeat(70_000), 15, List.of());
       assertThatThrownBy(
               () -> store.commitTransaction(createSave(oversized, SavedView.ABSENT_VERSION)))
@@ -45,7 +45,7 @@ class ViewStoreTest {
         await()
             .atMost(TestCluster.TIMEOUT)
             .until(
-                cluster.getNode(node).cluster().getViewStore()::listViews,
+                () -> cluster.getNode(node).cluster().getViewStore().getSnapshot().views(),
                 List.of(replacement, second)::equals);
       }
     }

@@ -150,7 +150,7 @@ record ExecutionSummary(
         roundMillis(progress.networkSeconds() * 1e3 + transferMillis),
         wireByteCount,
         isInPlan,
-        null,
+        roundMillis((entry.createdNanos - submittedNanos) / 1e6),
         entry.outputs.stream()
             .map(stream -> stream.getStatus().lastRelay())
             .filter(Objects::nonNull)

@@ -13,11 +13,6 @@ final class ExplainFormatter {
   private ExplainFormatter() {}
 
   static List<String> formatPlan(
-      String coordinator, long estimatedMillis, long p90Millis, List<StageReport> stages) {
-    return formatPlan(coordinator, estimatedMillis, p90Millis, stages, QueryAccess.UNKNOWN);
-  }
-
-  static List<String> formatPlan(
       String coordinator,
       long estimatedMillis,
       long p90Millis,

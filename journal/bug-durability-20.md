@@ -1,0 +1,13 @@
+# durability-20: large pages were unreadable over a slow link
+
+**Found by** an independent test of durability.
+
+**How it showed.** 503 for a page of 16 MB at 3 Mbit/s.
+
+**Cause.** The timeout was 20 s for any page.
+
+**Fix.** It grows with the page, by the 50 kB/s that uploads allow.
+
+**Test.** `ReplicatedResultStoreTest.allowsALargePageTheTimeThatASlowLinkNeeds`.
+
+**Cost.** A reply that a live node loses is awaited for longer.
