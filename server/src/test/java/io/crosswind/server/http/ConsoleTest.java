@@ -202,14 +202,14 @@ class ConsoleTest {
 
   @Test
   void keepsCommentsAfterRunAndDraftAfterReload() {
-    String sql = "-- before\nSELECT name FROM customers WHERE id = 7\n-- after";
+    String sql = "-- before\nSELECT name FROM customers WHERE id = 6\n-- after";
     runSql(sql);
-    waitForText("result", "customer 7");
+    waitForText("result", "customer 6");
     assertThat(browser.findElement(By.id("sql")).getDomProperty("value")).isEqualTo(sql);
 
     browser.findElement(By.id("sql")).sendKeys(" edited");
     browser.navigate().refresh();
-    waitForText("result", "customer 7");
+    waitForText("result", "customer 6");
     assertThat(browser.findElement(By.id("sql")).getDomProperty("value"))
         .isEqualTo(sql + " edited");
   }
