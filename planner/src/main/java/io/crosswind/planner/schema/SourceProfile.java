@@ -5,16 +5,32 @@ package io.crosswind.planner.schema;
  *
  * @param hasLogicalLocale whether its encoding, its default collation and that collation's version
  *     are those of the logical schema
+ * @param identity the role and address in the configuration that the catalog was built from
  */
 public record SourceProfile(
     String name,
     int majorVersion,
     boolean hasLogicalLocale,
     String encoding,
-    ServerEnvironment environment) {
+    ServerEnvironment environment,
+    String identity) {
+
+  /** Creates the profile of a database that is not a configured source. */
+  public SourceProfile(
+      String name,
+      int majorVersion,
+      boolean hasLogicalLocale,
+      String encoding,
+      ServerEnvironment environment) {
+    this(name, majorVersion, hasLogicalLocale, encoding, environment, "");
+  }
 
   /** Creates a profile whose environment has not been read from a server. */
   public SourceProfile(String name, int majorVersion, boolean hasLogicalLocale, String encoding) {
     this(name, majorVersion, hasLogicalLocale, encoding, ServerEnvironment.UNKNOWN);
+  }
+
+  public boolean isImported() {
+    return majorVersion > 0;
   }
 }

@@ -91,7 +91,7 @@ public record SourceTable(
           "("
               + traits.clockDefinition()
               + ")"
-              + (mapping.equals(TableMapping.IDENTITY) ? "" : " stored");
+              + (mapping.equals(TableMapping.IDENTITY) ? "" : " " + quoteIdentifier(name.name()));
     }
     if (mapping.equals(TableMapping.IDENTITY)) {
       return storedName + " " + quoteIdentifier(alias) + sample;

@@ -2,6 +2,7 @@ package io.crosswind.planner.schema;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *     ServerEnvironment#extensionSchemas}
  * @param hasOmittedConstraint whether it is a domain with a constraint that {@code definition}
  *     lacks, so that a cast to it cannot be evaluated
+ * @param castTypes the string types, and {@code json}, with which a source has its own cast in
+ *     place of the automatic one that a node would use
  */
 public record UserType(
     String name,
@@ -25,10 +28,11 @@ public record UserType(
     Map<String, String> sourceNames,
     List<String> labels,
     @Nullable String extension,
-    boolean hasOmittedConstraint) {
+    boolean hasOmittedConstraint,
+    Set<String> castTypes) {
 
   /** Creates a type that is replaced, never altered, when its definition changes. */
   public UserType(String name, String definition, Map<String, String> sourceNames) {
-    this(name, definition, sourceNames, List.of(), null, false);
+    this(name, definition, sourceNames, List.of(), null, false, Set.of());
   }
 }

@@ -8,6 +8,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.ServerEnvironment;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
@@ -50,6 +51,9 @@ final class CatalogMerger {
     Set<TableName> relationNames = new HashSet<>(storedTables.keySet());
     config.tables().forEach(table -> relationNames.add(new TableName(PUBLIC_SCHEMA, table.name())));
     config.views().forEach(view -> relationNames.add(new TableName(PUBLIC_SCHEMA, view.name())));
+    DatabaseLocale locale = Locales.chooseLocale(config.postgres().locale(), schemas.values());
+    schemas.replaceAll(
+        (_, schema) -> Locales.hasLocale(schema, locale) ? schema : schema.omitLocaleConstraints());
     var types = new TypeMerger(schemas, relationNames);
     Map<TableName, LogicalTable> tables = new LinkedHashMap<>();
     storedTables.forEach(
@@ -63,10 +67,10 @@ final class CatalogMerger {
         unavailableTables.put(name, failure.getError().withKind(QueryError.Kind.PERMANENT));
       }
     }
-    DatabaseLocale locale = Locales.chooseLocale(config.postgres().locale(), schemas.values());
+
     Map<String, SourceProfile> profiles = new LinkedHashMap<>();
     for (SourceConfig source : config.sources()) {
-      profiles.put(source.name(), createProfile(source.name(), schemas.get(source.name()), locale));
+      profiles.put(source.name(), createProfile(source, schemas.get(source.name()), locale));
     }
     List<Object> definitions =
         List.of(
@@ -100,15 +104,17 @@ final class CatalogMerger {
   }
 
   private static SourceProfile createProfile(
-      String source, @Nullable SourceSchema schema, DatabaseLocale locale) {
+      SourceConfig source, @Nullable SourceSchema schema, DatabaseLocale locale) {
     return schema == null
-        ? new SourceProfile(source, 0, false, "UTF8")
+        ? new SourceProfile(
+            source.name(), 0, false, "UTF8", ServerEnvironment.UNKNOWN, source.formatIdentity())
         : new SourceProfile(
-            source,
+            source.name(),
             schema.majorVersion(),
             Locales.hasLocale(schema, locale),
             schema.encoding(),
-            schema.environment());
+            schema.environment(),
+            source.formatIdentity());
   }
 
   private static long hashSchema(List<Object> definitions, Collection<LogicalTable> tables) {

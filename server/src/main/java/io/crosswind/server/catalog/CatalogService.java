@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
 public final class CatalogService implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogService.class);
   private static final Duration TICK = Duration.ofMillis(100);
-  private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofSeconds(10);
   private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(3);
@@ -55,6 +55,7 @@ public final class CatalogService implements AutoCloseable {
   private final Exchange exchange;
   private final SourceGateway gateway;
   private final StateStore store;
+  private final SourceProbe sourceProbe;
   private final Map<String, SourceState> states = new ConcurrentHashMap<>();
   private final Map<String, String> reportingNodes = new ConcurrentHashMap<>();
   private final Map<String, SourceWatcher> watchers = new ConcurrentHashMap<>();
@@ -99,6 +100,7 @@ public final class CatalogService implements AutoCloseable {
     this.exchange = exchange;
     this.gateway = gateway;
     store = new StateStore(directory);
+    sourceProbe = new SourceProbe(membership, exchange, gateway);
     for (SourceConfig source : config.sources()) {
       store.loadState(source.name()).ifPresent(state -> states.put(source.name(), state));
     }
@@ -119,6 +121,10 @@ public final class CatalogService implements AutoCloseable {
   /** Returns the newest catalog that every listener has received. */
   public Catalog getCatalog() {
     return catalog;
+  }
+
+  public SourceProbe getSourceProbe() {
+    return sourceProbe;
   }
 
   /** Calls {@code listener} now and with each later catalog. */

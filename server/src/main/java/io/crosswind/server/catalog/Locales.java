@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the logical schema's default collation, and compares those of sources with it. */
@@ -33,7 +34,7 @@ final class Locales {
     if (configuredName != null) {
       return LIBC_NAME_PATTERN.matcher(configuredName).matches()
           ? new DatabaseLocale(configuredName, configuredName, null)
-          : new DatabaseLocale("C", "C", configuredName);
+          : chooseIcuLocale(configuredName, schemas);
     }
     Map<String, List<DatabaseLocale>> groups =
         schemas.stream()
@@ -46,6 +47,15 @@ final class Locales {
         .max(Comparator.comparingInt(List::size))
         .map(List::getFirst)
         .orElse(C_LOCALE);
+  }
+
+  /** Text search and {@code ltree} classify characters by {@code LC_CTYPE}, also under ICU. */
+  private static DatabaseLocale chooseIcuLocale(String name, Collection<SourceSchema> schemas) {
+    var unicode = new DatabaseLocale("C", "C.UTF-8", name);
+    return Stream.of(unicode, new DatabaseLocale("C", "C", name))
+        .filter(locale -> schemas.stream().anyMatch(schema -> hasLocale(schema, locale)))
+        .findFirst()
+        .orElse(unicode);
   }
 
   static boolean hasLocale(SourceSchema schema, DatabaseLocale locale) {
@@ -66,7 +76,7 @@ final class Locales {
   private static String normalizeLocale(DatabaseLocale locale) {
     String name =
         locale.icuLocale() != null
-            ? "icu " + locale.icuLocale()
+            ? "icu " + locale.icuLocale() + " " + locale.ctype().matches("C|POSIX")
             : locale.collate() + " " + locale.ctype();
     return name.toLowerCase(Locale.ROOT)
             .replace("posix", "c")

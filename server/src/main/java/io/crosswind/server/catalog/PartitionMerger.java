@@ -191,7 +191,10 @@ final class PartitionMerger {
         mergedSource = partition.getKey();
       }
     }
-    return new Column(name, requireNonNull(merged), isNotNull);
+    // COPY omits a column only if it is generated in every partition.
+    boolean isGenerated =
+        imported.values().stream().allMatch(partition -> partition.isGenerated(name));
+    return new Column(name, requireNonNull(merged), isNotNull, isGenerated);
   }
 
   /**

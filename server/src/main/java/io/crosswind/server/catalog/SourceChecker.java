@@ -233,7 +233,8 @@ public final class SourceChecker {
   }
 
   private void reportCopies(Map<String, List<SourceTable>> groups) {
-    Map<String, Integer> contentCounts = inspections.countDistinctContents(groups);
+    Map<String, Integer> contentCounts =
+        inspections.countDistinctContents(groups, /* readsAllRows= */ false);
     for (TableConfig table : config.tables()) {
       int contentCount = contentCounts.getOrDefault(table.name(), 0);
       if (table.isCopied()

@@ -64,7 +64,7 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
     SourceSchema schema = reader.importSchema(config.planner().trustsStatistics());
     TableBindings bindings =
         TableBindings.EMPTY.bindTables(
-            Lists.transform(schema.tables(), SourceTable::name), Set.of(), 0);
+            Lists.transform(schema.tables(), SourceTable::name), Set.of(), 0, null);
     List<PartitionCheck> checks = new ArrayList<>();
     PartitionDeclaration.mapDeclarations(config, server, schema, bindings)
         .forEach((declaration, table) ->
@@ -76,9 +76,11 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
 
   /**
    * Returns, for each of {@code groups} whose tables are stored, the number of distinct nonempty
-   * contents among them; an empty table counts as distinct from all others.
+   * contents among them; an empty table counts as distinct from all others. Large tables are
+   * sampled unless {@code readsAllRows}.
    */
-  Map<String, Integer> countDistinctContents(Map<String, List<SourceTable>> groups) {
+  Map<String, Integer> countDistinctContents(
+      Map<String, List<SourceTable>> groups, boolean readsAllRows) {
     Map<String, List<SourceTable>> comparable =
         Maps.filterValues(
             groups,
@@ -109,7 +111,8 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
                             hashRows(
                                     reader,
                                     entry.getValue(),
-                                    isSmall(requireNonNull(groups.get(entry.getKey()))))
+                                    readsAllRows
+                                        || isSmall(requireNonNull(groups.get(entry.getKey()))))
                                 .orElse("empty " + server.name()));
                   }
                   return true;

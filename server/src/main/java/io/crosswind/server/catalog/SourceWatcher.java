@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
@@ -65,6 +66,9 @@ final class SourceWatcher implements AutoCloseable {
   private SchemaReader.@Nullable SchemaDigest digest;
   private final TokenBucket statisticsImports = new TokenBucket(MAX_STATISTICS_IMPORT_BURST);
   private long pollNanos = System.nanoTime();
+
+  /** The database that {@link #schema} was imported from; null for a recovered schema. */
+  private volatile @Nullable String schemaAddress;
 
   // Guarded by this.
   private TableBindings bindings = TableBindings.EMPTY;
@@ -177,10 +181,12 @@ final class SourceWatcher implements AutoCloseable {
   private void updateSchema(boolean triesReplicas) {
     pollNanos = System.nanoTime();
     try {
+      String address = findAddress();
       SchemaReader.SchemaDigest current =
           readSchema(reader -> reader.readDigest(config.get().planner().trustsStatistics()));
       SourceSchema imported = schema;
       if (imported == null
+          || !Objects.equals(address, schemaAddress)
           || digest == null
           || !imported.lockedViews().isEmpty()
           || !digest.definitions().equals(current.definitions())
@@ -189,6 +195,7 @@ final class SourceWatcher implements AutoCloseable {
         imported = schema == null ? imported : imported.restoreLockedViews(schema);
         schema = imported;
         digest = current;
+        schemaAddress = Objects.equals(address, findAddress()) ? address : null;
       }
       error = null;
       checkDeclarations(imported);
@@ -202,6 +209,14 @@ final class SourceWatcher implements AutoCloseable {
         replicaImporter.get().ifPresent(imported -> schema = imported);
       }
     }
+  }
+
+  private @Nullable String findAddress() {
+    return gateway
+        .getConfig()
+        .findServer(source)
+        .map(server -> server.url().formatAddress())
+        .orElse(null);
   }
 
   private <T> T readSchema(Function<SchemaReader, T> action) {
@@ -282,7 +297,8 @@ final class SourceWatcher implements AutoCloseable {
           bindings.bindTables(
               Lists.transform(current.tables(), SourceTable::name),
               configuredNames,
-              System.currentTimeMillis());
+              System.currentTimeMillis(),
+              schemaAddress);
     }
     return bindings;
   }

@@ -10,7 +10,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -24,25 +26,46 @@ final class StateStore {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   /** Holds the format version. */
-  private static final String FILE_SUFFIX = ".v2.json";
+  private static final String FILE_SUFFIX = ".v3.json";
+
+  /** Version 2 lacks some components, which read as empty. */
+  private static final String VERSION_2_SUFFIX = ".v2.json";
+
+  private static final String BINDINGS_SUFFIX = ".v1.json";
 
   private static final String VERSION_1_SUFFIX = ".v1.json";
 
   private final Path directory;
+
+  /** Unlike the cache in {@link #directory}, bindings cannot be imported again. */
+  private final Path bindingsDirectory;
+
+  private final Map<String, TableBindings> savedBindings = new HashMap<>();
   private boolean isClosed;
 
   StateStore(Path directory) {
     this.directory = directory;
+    bindingsDirectory = directory.resolveSibling(directory.getFileName() + "-bindings");
   }
 
   Optional<SourceState> loadState(String source) {
-    Path file = directory.resolve(source + FILE_SUFFIX);
+    Optional<SourceState> cached =
+        readFile(directory.resolve(source + FILE_SUFFIX), SourceState.class);
+    return cached
+        .or(() ->
+            readFile(bindingsDirectory.resolve(source + BINDINGS_SUFFIX), TableBindings.class)
+                .map(bindings -> SourceState.create(null, bindings, List.of(), null, List.of())))
+        .or(() -> readFile(directory.resolve(source + VERSION_2_SUFFIX), SourceState.class))
+        .or(() -> loadVersion1State(source));
+  }
+
+  private static <T> Optional<T> readFile(Path file, Class<T> type) {
     try {
-      return Optional.ofNullable(MAPPER.readValue(Files.readAllBytes(file), SourceState.class));
+      return Optional.ofNullable(MAPPER.readValue(Files.readAllBytes(file), type));
     } catch (NoSuchFileException _) {
-      return loadVersion1State(source);
+      return Optional.empty();
     } catch (IOException failure) {
-      LOGGER.warn("ignoring the cached schema {}: {}", file, failure.getClass().getSimpleName());
+      LOGGER.warn("ignoring {}: {}", file, failure.getClass().getSimpleName());
       return Optional.empty();
     }
   }
@@ -59,7 +82,7 @@ final class StateStore {
       return Optional.of(
           SourceState.create(
               null,
-              TableBindings.EMPTY.bindTables(tables, Set.of(), 0),
+              TableBindings.EMPTY.bindTables(tables, Set.of(), 0, null),
               List.of(),
               null,
               List.of()));
@@ -78,18 +101,25 @@ final class StateStore {
       return;
     }
     try {
-      Path temporaryFile = Files.createDirectories(directory).resolve(source + ".tmp");
-      Files.write(
-          temporaryFile,
-          MAPPER.writeValueAsBytes(state),
-          StandardOpenOption.CREATE,
-          StandardOpenOption.TRUNCATE_EXISTING,
-          StandardOpenOption.WRITE,
-          StandardOpenOption.DSYNC);
-      Files.move(
-          temporaryFile, directory.resolve(source + FILE_SUFFIX), StandardCopyOption.ATOMIC_MOVE);
+      if (!state.bindings().equals(savedBindings.get(source))) {
+        writeFile(bindingsDirectory, source + BINDINGS_SUFFIX, state.bindings());
+        savedBindings.put(source, state.bindings());
+      }
+      writeFile(directory, source + FILE_SUFFIX, state);
     } catch (IOException failure) {
       LOGGER.warn("cannot cache the schema of source {}: {}", source, failure.toString());
     }
+  }
+
+  private static void writeFile(Path parent, String name, Object value) throws IOException {
+    Path temporaryFile = Files.createDirectories(parent).resolve(name + ".tmp");
+    Files.write(
+        temporaryFile,
+        MAPPER.writeValueAsBytes(value),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.WRITE,
+        StandardOpenOption.DSYNC);
+    Files.move(temporaryFile, parent.resolve(name), StandardCopyOption.ATOMIC_MOVE);
   }
 }

@@ -76,10 +76,21 @@ record StoredPartition(SourceTable stored, Map<String, Field> fields, @Nullable 
     return new StoredPartition(stored, fields, guard);
   }
 
+  boolean isGenerated(String name) {
+    Field field = fields.get(name);
+    return field != null
+        && stored.columns().stream()
+            .anyMatch(column -> column.isGenerated() && column.name().equals(field.storedName()));
+  }
+
   List<Column> listColumns() {
     return fields.entrySet().stream()
         .map(entry ->
-            new Column(entry.getKey(), entry.getValue().type(), entry.getValue().isNotNull()))
+            new Column(
+                entry.getKey(),
+                entry.getValue().type(),
+                entry.getValue().isNotNull(),
+                isGenerated(entry.getKey())))
         .toList();
   }
 

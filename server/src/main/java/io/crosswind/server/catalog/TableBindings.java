@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which of a source's tables each name without a schema stands for. A name keeps the table that it
@@ -21,15 +22,23 @@ import java.util.stream.Collectors;
 public record TableBindings(Map<String, Binding> bindings) {
   static final TableBindings EMPTY = new TableBindings(Map.of());
 
-  /** {@code boundMillis} is wall-clock time, and decides only between nodes that disagree. */
-  public record Binding(TableName table, long boundMillis) {}
+  /**
+   * {@code boundMillis} is wall-clock time, and decides only between nodes that disagree. {@code
+   * address} is the database in which the table was last seen, or null if that is unknown.
+   */
+  public record Binding(TableName table, long boundMillis, @Nullable String address) {}
 
   /**
    * Gives an alias to each table that has none: its own name if that is free and the table is in
    * schema {@code public} or alone with the name, and otherwise {@code SCHEMA.TABLE}. A binding is
    * dropped once no schema has a table of its name, unless its alias is in {@code configuredNames}.
+   * See also {@link #hasMoved}.
    */
-  TableBindings bindTables(List<TableName> tables, Set<String> configuredNames, long nowMillis) {
+  TableBindings bindTables(
+      List<TableName> tables,
+      Set<String> configuredNames,
+      long nowMillis,
+      @Nullable String address) {
     Map<String, Long> nameCounts =
         tables.stream().collect(Collectors.groupingBy(TableName::name, Collectors.counting()));
     Map<String, Binding> updated = new TreeMap<>(bindings);
@@ -38,8 +47,19 @@ public record TableBindings(Map<String, Binding> bindings) {
         .removeIf(entry ->
             !nameCounts.containsKey(entry.getValue().table().name())
                 && !configuredNames.contains(entry.getKey()));
+    Set<TableName> existing = Set.copyOf(tables);
+    updated
+        .entrySet()
+        .removeIf(entry ->
+            !existing.contains(entry.getValue().table())
+                && hasMoved(
+                    entry.getValue(), tables, configuredNames.contains(entry.getKey()), address));
+    updated.replaceAll((_, binding) ->
+        existing.contains(binding.table())
+            ? new Binding(binding.table(), binding.boundMillis(), address)
+            : binding);
     for (TableName table : tables) {
-      var binding = new Binding(table, nowMillis);
+      var binding = new Binding(table, nowMillis, address);
       if (table.schema().equals("public") || nameCounts.getOrDefault(table.name(), 0L) == 1) {
         updated.putIfAbsent(table.name(), binding);
       }
@@ -49,6 +69,21 @@ public record TableBindings(Map<String, Binding> bindings) {
       }
     }
     return new TableBindings(updated);
+  }
+
+  /**
+   * Returns whether the only table with a missing table's name is new, and replaces it: in another
+   * database, or in schema {@code public} unless a configured table uses the name.
+   */
+  private boolean hasMoved(
+      Binding missing, List<TableName> tables, boolean isConfigured, @Nullable String address) {
+    List<TableName> candidates =
+        tables.stream().filter(table -> table.name().equals(missing.table().name())).toList();
+    boolean isRepointed =
+        missing.address() != null && address != null && !missing.address().equals(address);
+    return candidates.size() == 1
+        && bindings.values().stream().map(Binding::table).noneMatch(candidates::contains)
+        && (isRepointed || (!isConfigured && candidates.getFirst().schema().equals("public")));
   }
 
   /** Returns the union, with the earlier binding of each alias that both have. */

@@ -71,9 +71,19 @@ public final class TableDiscovery {
       tables.put(name, mapColumns(name, group));
       mappedGroups.put(name, keepCommonColumns(group));
     });
-    Map<String, Integer> contentCounts = inspections.countDistinctContents(mappedGroups);
+    Map<String, Integer> sampleCounts =
+        inspections.countDistinctContents(mappedGroups, /* readsAllRows= */ false);
+    Map<String, Integer> contentCounts =
+        inspections.countDistinctContents(
+            Maps.filterKeys(mappedGroups, name -> sampleCounts.getOrDefault(name, 0) == 1),
+            /* readsAllRows= */ true);
     tables.replaceAll((name, table) -> {
-      if (contentCounts.getOrDefault(name, 0) == 1) {
+      boolean hasEqualRows = contentCounts.getOrDefault(name, 0) == 1;
+      if (hasEqualRows && !table.optionalColumns().isEmpty()) {
+        notes.add(
+            "\"%s\" is listed as partitions, although its sources differ only in the columns %s. If they are copies, change the key partitions to copies."
+                .formatted(name, table.optionalColumns()));
+      } else if (hasEqualRows) {
         notes.add(
             "\"%s\" has the same rows in each of its sources, and is listed as copies."
                 .formatted(name));

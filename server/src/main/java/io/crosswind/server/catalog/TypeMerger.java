@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -164,7 +165,8 @@ final class TypeMerger {
       String name = PUBLIC_SCHEMA + "." + type.unquotedName().name();
       String definition = TypeDefinitions.defineExtension(extension);
       types.putIfAbsent(
-          name, new UserType(name, definition, new TreeMap<>(), List.of(), extension, false));
+          name,
+          new UserType(name, definition, new TreeMap<>(), List.of(), extension, false, Set.of()));
       if (schema.environment().extensionSchemas().containsKey(extension)) {
         requireNonNull(types.get(name)).sourceNames().put(source, type.name());
       }
@@ -203,10 +205,12 @@ final class TypeMerger {
                         new TreeMap<>(),
                         labels,
                         null,
-                        type.hasOmittedConstraint()));
+                        type.hasOmittedConstraint(),
+                        new TreeSet<>()));
         if (merged.definition().equals(definition)
             && merged.hasOmittedConstraint() == type.hasOmittedConstraint()
             && !logicalNames.containsValue(name)) {
+          merged.castTypes().addAll(type.castTypes());
           if (isIdentical) {
             merged.sourceNames().put(source, type.name());
           } else {

@@ -17,7 +17,7 @@ record TypeWidening(TypeMerger types) {
   /** Modifiers that limit what is stored, and change neither a value's text nor its comparisons. */
   private static final Pattern LIMIT_MODIFIER_PATTERN =
       Pattern.compile(
-          "(?<=^(?:character varying|bit varying|numeric|timestamp|time))\\([-\\d,]+\\)");
+          "(?<=^(?:character varying|bit varying|numeric|timestamp|time|interval))\\([-\\d,]+\\)");
 
   private static final List<String> INTEGERS = List.of("smallint", "integer", "bigint");
 
@@ -110,6 +110,9 @@ record TypeWidening(TypeMerger types) {
   }
 
   private static String removeLimit(String name) {
-    return LIMIT_MODIFIER_PATTERN.matcher(name).replaceFirst("");
+    return LIMIT_MODIFIER_PATTERN
+        .matcher(name)
+        .replaceFirst("")
+        .replaceFirst("^character\\(\\d+\\)", "bpchar");
   }
 }

@@ -6,8 +6,9 @@
  * merges the results in the same way.
  *
  * <p>Invariants: a source that cannot be read affects only its own tables. A stale catalog costs a
- * retry, never an answer, because each statement checks its tables' definitions at the source. The
- * exception is a skipped partition, whose constraint is as of the last poll.
+ * retry, never an answer, because each statement checks its tables' definitions at the source.
+ * {@link io.crosswind.server.catalog.SourceProbe} checks those of skipped partitions, unless their
+ * source is unreachable.
  *
  * <p>Thread safety: {@link io.crosswind.server.catalog.CatalogService} may be called from any
  * thread; its listeners run one at a time.

@@ -15,9 +15,12 @@ import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.security.UsersFile;
 import io.crosswind.server.source.postgresql.PostgresDriver;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -82,6 +85,15 @@ final class ClusterChecker {
       report.addError(
           "cannot read %s; run crosswind create-certificates"
               .formatted(certificates.resolve("ca.crt")));
+    } else if (certificates != null) {
+      Path file = certificates.resolve("ca.crt");
+      try (InputStream input = Files.newInputStream(file)) {
+        if (CertificateFactory.getInstance("X.509").generateCertificates(input).isEmpty()) {
+          report.addError("%s has no certificate".formatted(file));
+        }
+      } catch (IOException | CertificateException failure) {
+        report.addError("%s is not a PEM certificate: %s".formatted(file, failure.getMessage()));
+      }
     }
     if (security.usersFile() != null) {
       try {

@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
@@ -62,6 +63,11 @@ public record SourceUrl(
         decodeComponent(matcher.group("user")),
         sslMode,
         parameters.get("sslrootcert"));
+  }
+
+  /** Returns the host, port and database. */
+  public String formatAddress() {
+    return "%s:%d/%s".formatted(host.toLowerCase(Locale.ROOT), port, database);
   }
 
   SourceUrl resolveRootCertificate(Function<String, Path> resolver) {

@@ -45,7 +45,8 @@ final class LocalProfiles {
                     source.majorVersion(),
                     source.hasLogicalLocale() && hasSameVersion(catalog.locale(), source, local),
                     source.encoding(),
-                    source.environment())));
+                    source.environment(),
+                    source.identity())));
     return new Catalog(
         catalog.schemaVersion(),
         catalog.locale(),

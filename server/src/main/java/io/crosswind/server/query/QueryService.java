@@ -56,6 +56,9 @@ public interface QueryService {
   /** Looks for new tables and columns at the sources that {@code sql} may refer to. */
   void refreshSchema(String sql);
 
+  /** Blocks. Asks the source's gateways, and waits for the successor of one that has failed. */
+  boolean isSourceReachable(String source);
+
   /** Returns why this node cannot accept queries now; empty if it can. */
   Optional<String> findUnavailabilityReason();
 }

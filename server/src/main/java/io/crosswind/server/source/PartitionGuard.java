@@ -35,6 +35,21 @@ public final class PartitionGuard {
         .collect(joining(" OR ", expression + " IS NOT NULL AND (", ")"));
   }
 
+  /**
+   * Like {@link #formatCondition}, but also applies the type's own equality, such as that of {@code
+   * citext}, which only an array comparison finds without a search path.
+   */
+  public static String formatRowCondition(String expression, List<String> values) {
+    return values.stream()
+        .map(value -> "ARRAY[COALESCE(%s, %s)]".formatted(SqlText.quoteLiteral(value), expression))
+        .collect(
+            joining(
+                ", ",
+                "%s OR ARRAY[COALESCE(%s, NULL)] IN ("
+                    .formatted(formatCondition(expression, values), expression),
+                ")"));
+  }
+
   /** Returns the statement that gives the proof. */
   public static String formatConstraint(TableName table, String expression, List<String> values) {
     return "ALTER TABLE %s ADD CHECK (%s);"
@@ -55,7 +70,7 @@ public final class PartitionGuard {
     return ("CASE WHEN %s THEN true ELSE pg_catalog.concat('%s%s;', pg_catalog.num_nulls(%s))"
             + "::pg_catalog.bool END IS NOT NULL")
         .formatted(
-            formatCondition(expression, values),
+            formatRowCondition(expression, values),
             MARKER,
             HexFormat.of().formatHex(message.getBytes(StandardCharsets.UTF_8)),
             expression);

@@ -57,6 +57,8 @@ public record SourceSchema(
    * @param hasOmittedConstraint whether a domain has any other constraint
    * @param extension the extension that the type belongs to
    * @param hasJsonCast whether {@code to_json} calls a cast instead of quoting the value's text
+   * @param localeConstraints those of {@code constraints} that depend on the encoding or locale
+   * @param castTypes see {@link io.crosswind.planner.schema.UserType#castTypes}
    */
   public record Type(
       String name,
@@ -67,7 +69,32 @@ public record SourceSchema(
       List<String> constraints,
       boolean hasOmittedConstraint,
       @Nullable String extension,
-      boolean hasJsonCast) {}
+      boolean hasJsonCast,
+      List<String> localeConstraints,
+      List<String> castTypes) {
+    /** A stored type may lack the last two components. */
+    public Type {
+      localeConstraints = Objects.requireNonNullElse(localeConstraints, List.of());
+      castTypes = Objects.requireNonNullElse(castTypes, List.of());
+    }
+
+    private Type omitLocaleConstraints() {
+      return localeConstraints.isEmpty()
+          ? this
+          : new Type(
+              name,
+              unquotedName,
+              kind,
+              labels,
+              members,
+              constraints.stream().filter(clause -> !localeConstraints.contains(clause)).toList(),
+              true,
+              extension,
+              hasJsonCast,
+              List.of(),
+              castTypes);
+    }
+  }
 
   /**
    * A user-defined collation.
@@ -120,6 +147,24 @@ public record SourceSchema(
         hasStandardMoney,
         childTables,
         missingViews);
+  }
+
+  /**
+   * Returns the schema without the domain constraints that mean something else under another
+   * locale.
+   */
+  public SourceSchema omitLocaleConstraints() {
+    return new SourceSchema(
+        majorVersion,
+        encoding,
+        locale,
+        tables,
+        types.stream().map(Type::omitLocaleConstraints).toList(),
+        collations,
+        environment,
+        hasStandardMoney,
+        childTables,
+        lockedViews);
   }
 
   public Optional<SourceTable> findTable(TableName name) {

@@ -9,6 +9,7 @@ import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.planner.schema.ValueType;
@@ -16,6 +17,8 @@ import io.crosswind.server.batch.Batch;
 import java.net.URLEncoder;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,12 +185,17 @@ public record SourceStatement(
                 .filter(table -> table.name().equals(heap))
                 .findFirst()
                 .orElseThrow();
+        String placeholder = quoteTableName(SourceTable.PARTITION_PLACEHOLDER);
+        String item = "ONLY " + quoteTableName(heap);
+        // Without an alias, a mapped column's expression may refer to the parent by name.
         copy.sql =
             whole
                 .partitionSql()
-                .replace(
-                    quoteTableName(SourceTable.PARTITION_PLACEHOLDER),
-                    "ONLY " + quoteTableName(heap));
+                .replaceAll(
+                    Pattern.quote(placeholder) + "(?=\\)| WHERE | TABLESAMPLE )",
+                    Matcher.quoteReplacement(
+                        item + " " + SqlText.quoteIdentifier(whole.table().name())))
+                .replace(placeholder, item);
         copy.tables =
             tables.stream()
                 .map(table -> table.name().equals(whole.table()) ? partition : table)

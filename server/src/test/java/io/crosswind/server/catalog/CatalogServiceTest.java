@@ -261,6 +261,30 @@ class CatalogServiceTest {
   }
 
   @Test
+  void tableStaysBoundWhenEveryNodeLosesItsCachedSchemas() throws Exception {
+    server.executeScript("a", "CREATE SCHEMA \"Other\"; ALTER TABLE orders SET SCHEMA \"Other\"");
+    startNodes(createConfig("b", TABLES));
+    closeResources();
+    server.executeScript("a", "CREATE TABLE public.orders (LIKE \"Other\".orders)");
+    MoreFiles.deleteRecursively(directory.resolve("n0"));
+    MoreFiles.deleteRecursively(directory.resolve("n1"));
+    LogicalTable orders = startNodes(createConfig("b", TABLES)).getCatalog().tables().get(ORDERS);
+    assertThat(orders.partitions().getFirst().table().name().schema()).isEqualTo("Other");
+  }
+
+  @Test
+  void sourceIsUnreachableOnlyIfItsGatewaySaysSo() throws Exception {
+    ClusterConfig config = createConfig("missing", TABLES);
+    SourceProbe probe = startNode(config, "n1").getSourceProbe();
+    var isReachable =
+        CompletableFuture.supplyAsync(
+            () -> probe.isReachable(config.sources().getFirst()), Thread::startVirtualThread);
+    startNode(config, "n0");
+    assertThat(isReachable.get()).isTrue();
+    assertThat(probe.isReachable(config.sources().getLast())).isFalse();
+  }
+
+  @Test
   void keepsTheBindingsOfAVersion1File() throws IOException {
     server.executeScript(
         "a", "CREATE SCHEMA \"Other\"; CREATE TABLE \"Other\".orders (LIKE orders)");

@@ -103,6 +103,37 @@ class InitAndCheckTest {
   }
 
   @Test
+  void initListsOnlyTablesWithEqualColumnsAndAllRowsEqualAsCopies() {
+    for (String name : List.of("east", "west")) {
+      server.executeScript("postgres", "CREATE DATABASE " + name);
+      server.executeScript(
+          name,
+          """
+          CREATE TABLE revenue AS SELECT 1 AS day, random() AS %1$s_amount;
+          CREATE TABLE stock (id int PRIMARY KEY, note text);
+          INSERT INTO stock SELECT id, CASE id WHEN 5000 THEN '%1$s' END FROM generate_series(1, 110000) id; ANALYZE
+          """
+              .formatted(name));
+    }
+    String url = "postgresql://reader@127.0.0.1:%d/".formatted(server.getPort());
+    runCommand(directory, "init", url + "east", url + "west");
+    assertThat(ConfigLoader.loadConfig(directory.resolve("crosswind.yaml")).tables())
+        .extracting(TableConfig::isCopied)
+        .containsExactly(false, false);
+  }
+
+  @Test
+  void checkRejectsATruncatedAuthority() throws IOException {
+    writeConfiguration("security: {certificate_dir: certificates}\n");
+    runCommand(directory, "create-certificates");
+    Path file = directory.resolve("certificates/ca.crt");
+    Files.writeString(file, Files.readString(file).substring(0, 300));
+    assertThat(runCommand(directory, "check"))
+        .contains("ca.crt is not a PEM certificate")
+        .endsWith("exit code 1");
+  }
+
+  @Test
   void checkLeadsWithWhatWouldStopANodeOrATable() throws IOException {
     server.executeScript("us", "REVOKE EXECUTE ON FUNCTION pg_terminate_backend FROM PUBLIC");
     try {

@@ -2,8 +2,12 @@ package io.crosswind.server.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
+import io.crosswind.server.source.postgresql.TimeZoneDigest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -136,5 +140,129 @@ class SchemaImportTest {
     node.awaitTable("ascii.clean");
     assertThat(node.query("SELECT id, (SELECT count(*) FROM ascii.legacy) FROM ascii.clean"))
         .isEqualTo("7|10");
+  }
+
+  @Test
+  void userDefinedCastRunsOnlyAtItsSource() {
+    server.executeScript(
+        "a",
+        """
+        CREATE TYPE priority AS ENUM ('lo');
+        CREATE FUNCTION format_priority(priority) RETURNS text IMMUTABLE LANGUAGE sql RETURN 'Low';
+        CREATE CAST (priority AS text) WITH FUNCTION format_priority;
+        CREATE TABLE tickets AS SELECT 1 AS id, 'lo'::priority AS priority
+        """);
+    node.awaitTable("a.tickets");
+    assertThat(node.query("SELECT priority::text || id FROM a.tickets")).isEqualTo("Low1");
+    assertThat(node.query("SELECT priority, to_char(id, 'FM9') FROM a.tickets")).isEqualTo("lo|1");
+    for (String operand : List.of("priority::text", "priority")) {
+      assertThat(node.query("SELECT %s || to_char(id, 'FM9') FROM a.tickets".formatted(operand)))
+          .matches("Low1|0A000 .*user-defined cast.*");
+    }
+  }
+
+  @Test
+  void domainConstraintOfAnotherEncodingIsNotCheckedAgain() {
+    server.executeScript(
+        "latin",
+        """
+        CREATE DOMAIN short_name AS text CHECK (octet_length(VALUE) <= 4);
+        CREATE TABLE people AS SELECT ('Jos' || chr(233))::short_name AS name
+        """);
+    node.awaitTable("latin.people");
+    assertThat(node.query("SELECT name FROM latin.people WHERE name ILIKE 'j%' ORDER BY 1"))
+        .isEqualTo("José");
+  }
+
+  @Test
+  void tableThatMovesToPublicKeepsItsName() {
+    server.executeScript(
+        "a", "CREATE SCHEMA staging; CREATE TABLE staging.imported AS SELECT 1 AS id");
+    node.awaitTable("a.imported");
+    server.executeScript("a", "ALTER TABLE staging.imported SET SCHEMA public");
+    assertThat(node.query("TABLE a.imported")).isEqualTo("1");
+  }
+
+  @Test
+  void lengthsOfCharAndPrecisionsOfIntervalWiden() throws IOException {
+    server.executeScript(
+        "a", "CREATE TABLE codes AS SELECT 'a'::char(2) AS code, '1 s'::interval(0) AS delay");
+    server.executeScript(
+        "b", "CREATE TABLE codes AS SELECT 'a'::char(5) AS code, '1.5 s'::interval AS delay");
+    node.configure("codes", "tables: [{name: codes, partitions: [{source: a}, {source: b}]}]\n");
+    for (int seed = 0; seed < 4; seed++) {
+      assertThat(node.query("TABLE codes ORDER BY delay", seed))
+          .isEqualTo("a |00:00:01; a    |00:00:01.5");
+      assertThat(
+              node.query(
+                  "SELECT count(*) FROM codes x JOIN codes y USING (code) GROUP BY code", seed))
+          .isEqualTo("4");
+    }
+  }
+
+  @Test
+  void partitionValuesAreComparedByTheColumnsOwnEquality() throws IOException {
+    server.executeScript(
+        "a", "CREATE EXTENSION citext; CREATE TABLE depots AS SELECT 'EU'::citext AS region");
+    node.configure(
+        "depots",
+        "tables: [{name: depots, partition_column: region, partitions: [{source: a, values: [eu, uk]}]}]\n");
+    assertThat(node.query("TABLE depots")).isEqualTo("EU");
+    server.executeScript("a", "INSERT INTO depots VALUES ('us')");
+    assertThat(node.query("TABLE depots")).startsWith("23514");
+  }
+
+  @Test
+  void mappedColumnMayNameItsPartitionedTable() throws IOException {
+    server.executeScript(
+        "a",
+        """
+        CREATE TABLE shipments (cents int) PARTITION BY RANGE (cents); CREATE TABLE all_shipments PARTITION OF shipments DEFAULT;
+        INSERT INTO shipments SELECT 100 FROM generate_series(1, 5000); ANALYZE shipments
+        """);
+    node.configure(
+        "shipments",
+        "tables: [{name: shipments, source: a, columns: {euros: shipments.cents / 100}}]\n");
+    for (int seed = 0; seed < 12; seed++) {
+      assertThat(node.query("SELECT sum(euros) FROM shipments", seed)).isEqualTo("5000");
+    }
+  }
+
+  @Test
+  void configuredIcuLocaleClassifiesNonAsciiLetters(@TempDir Path directory) throws IOException {
+    server.executeScript(
+        "postgres",
+        "CREATE DATABASE icu TEMPLATE template0 LOCALE 'C.UTF-8' LOCALE_PROVIDER icu ICU_LOCALE 'en-US'");
+    server.executeScript("icu", "CREATE TABLE notes AS SELECT 'Paket „beschädigt“' AS body");
+    try (var icuNode =
+        new TestNode(
+            TestNode.openDirectory(directory),
+            server,
+            List.of("icu"),
+            "postgres: {locale: en-US}\n")) {
+      icuNode.awaitTable("icu.notes");
+      assertThat(
+              icuNode.query(
+                  "SELECT to_tsvector('german', body) @@ plainto_tsquery('german', 'beschädigt') FROM icu.notes"))
+          .isEqualTo("t");
+    }
+  }
+
+  @Test
+  void timeZoneDigestCoversChangesThatCancelWithinTwoDays() {
+    try (PostgresConnection connection = server.openConnection("a")) {
+      connection.executeScript("SET TimeZone = 'AAA0BBB,J10/0,J12/1'");
+      Command expected =
+          Command.of(
+              """
+              SELECT md5(string_agg(concat(low, ' 0 AAA,', low + 2 * 86400, ' 3600 BBB'), ',' ORDER BY low) || ',4102531199 0 AAA')
+              FROM generate_series(1840, 2099) AS year, CAST(extract(epoch FROM make_date(year, 1, 10)) - 1 AS bigint) AS low
+              """);
+      List<CommandResult> results =
+          connection.executePipeline(
+              List.of(TimeZoneDigest.createCommand(), expected), new CancellationToken());
+      assertThat(results.getFirst().getFirstRow().getString(0))
+          .isEqualTo(results.getLast().getFirstRow().getString(0));
+    }
   }
 }

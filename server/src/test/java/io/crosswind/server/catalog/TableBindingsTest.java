@@ -26,7 +26,7 @@ class TableBindingsTest {
       for (int step = 0; step < 10; step++) {
         List<TableName> tables = CANDIDATES.stream().filter(_ -> random.nextBoolean()).toList();
         TableBindings previous = bindings;
-        bindings = bindings.bindTables(tables, Set.of("x"), step);
+        bindings = bindings.bindTables(tables, Set.of("x"), step, "db");
         Optional.ofNullable(bindings.bindings().get("x"))
             .ifPresent(binding -> boundTables.add(binding.table()));
         assertThat(boundTables).hasSizeLessThan(2);
@@ -34,11 +34,30 @@ class TableBindingsTest {
             .extracting(TableBindings.Binding::table)
             .containsAll(tables);
         // A node with an empty disk binds later, and yields to the others.
-        TableBindings late = TableBindings.EMPTY.bindTables(tables, Set.of("x"), step + 1);
+        TableBindings late = TableBindings.EMPTY.bindTables(tables, Set.of("x"), step + 1, "db");
         if (previous.bindings().containsKey("x")) {
           assertThat(late.mergeBindings(previous).bindings().get("x").table()).isIn(boundTables);
         }
       }
     }
+  }
+
+  @Test
+  void missingTableIsReplacedOnlyInAnotherDatabase() {
+    var moved = List.of(new TableName("public", "x"));
+    TableBindings old =
+        TableBindings.EMPTY.bindTables(List.of(new TableName("ops", "x")), Set.of("x"), 1, "old");
+    assertThat(old.bindTables(moved, Set.of("x"), 2, "old").bindings().get("x").table().schema())
+        .isEqualTo("ops");
+    TableBindings repointed = old.bindTables(moved, Set.of("x"), 2, "new");
+    assertThat(
+            repointed
+                .mergeBindings(old)
+                .bindTables(moved, Set.of("x"), 3, "new")
+                .bindings()
+                .get("x")
+                .table()
+                .schema())
+        .isEqualTo("public");
   }
 }

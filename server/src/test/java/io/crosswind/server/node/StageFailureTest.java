@@ -120,6 +120,25 @@ class StageFailureTest {
     }
   }
 
+  @Test
+  void storedQueryRepeatsOnlyTheFailedSourceAfterItsFirstRows() throws Exception {
+    try (TestCluster cluster = startWithNotes("partitions");
+        PostgresConnection gate = cluster.getSource().openConnection("crm");
+        var client = new ApiClient(cluster, 0, "root", "")) {
+      cluster.getSource().executeScript("sales", GATE_SQL);
+      gate.executeScript(GATE_SQL);
+      ApiClient.Response submission = client.postSql("TABLE notes LIMIT 50000");
+      String path = submission.headers().firstValue("Location").orElseThrow();
+      waitForReport(client, path, report -> report.path("row_count").asInt() > 0);
+      terminateGatedStatement(cluster);
+      gate.executeScript("SELECT pg_advisory_unlock(42)");
+
+      JsonNode report = client.getPath(client.waitForQuery(submission)).parseJson();
+      assertThat(report.path("row_count").asInt()).as(report.toString()).isEqualTo(40_000);
+      assertThat(report.path("stages").findValuesAsText("site")).containsOnlyOnce("sales");
+    }
+  }
+
   private static TestCluster startWithNotes(String key) throws IOException {
     return TestCluster.startWithConfig(text ->
         text.replace(

@@ -105,6 +105,43 @@ class TakeoverTest {
     }
   }
 
+  @Test
+  void queryThatIsCancelledDuringItsTakeoverStops() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(3);
+        var coordinator = new ApiClient(cluster, 2, "root", "")) {
+      breakResultDirectory(cluster);
+      cluster.waitForGateways();
+      // The other nodes cannot plan the query while their table is at a source that is down.
+      for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+        configureSlowTable(cluster, nodeIndex, nodeIndex == 2 ? "sales" : "down");
+      }
+      TestPostgres.waitUntil(() -> cluster.runQuery(0, "TABLE slow_rows").startsWith("08"));
+      String path =
+          coordinator.postSql("TABLE slow_rows").headers().firstValue("Location").orElseThrow();
+      TestPostgres.waitUntil(() -> coordinator.getPath(path).body().contains("\"attempt\":2"));
+      assertThat(coordinator.sendRequest("DELETE", path, "").body()).contains("cancelled");
+
+      cluster.getSource().executeScript("crm", "CREATE DATABASE missing TEMPLATE postgres");
+      TestPostgres.waitUntil(
+          () -> cluster.runQuery(0, "SELECT count(*) FROM down.customers").equals("20"));
+
+      Thread.sleep(3_000);
+      TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 0);
+    }
+  }
+
+  private static void configureSlowTable(TestCluster cluster, int nodeIndex, String source)
+      throws IOException {
+    String lines =
+        """
+          - {name: down, region: r0, url: 'postgresql://reader@127.0.0.1:%d/missing'}
+        tables:
+          - {name: slow_rows, source: %s}
+        """
+            .formatted(cluster.getSource().getPort(), source);
+    cluster.updateConfig(nodeIndex, text -> text.replace("tables:\n", lines));
+  }
+
   /** Makes node 2 hand over every HTTP query. */
   private static void breakResultDirectory(TestCluster cluster) throws IOException {
     Path resultDirectory = cluster.getDataDirectory(2).resolve("results");

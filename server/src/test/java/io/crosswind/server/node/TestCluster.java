@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.postgres.TestPostgres;
@@ -123,6 +124,27 @@ public final class TestCluster implements AutoCloseable {
   void startNode(int nodeIndex) throws IOException {
     Path dataDirectory = Files.createDirectories(getDataDirectory(nodeIndex));
     runningNodes.put(nodeIndex, Node.start(config, getNode(nodeIndex).id(), dataDirectory));
+  }
+
+  /** Gives one running node the cluster's first configuration file with {@code change} applied. */
+  void updateConfig(int nodeIndex, UnaryOperator<String> change) throws IOException {
+    runningNodes.get(nodeIndex).updateConfig(loadChangedConfig(change));
+  }
+
+  /** Like {@link #updateConfig}, with a restart. */
+  void restartNode(int nodeIndex, UnaryOperator<String> change) throws IOException {
+    stopNode(nodeIndex);
+    runningNodes.put(
+        nodeIndex,
+        Node.start(
+            loadChangedConfig(change), getNode(nodeIndex).id(), getDataDirectory(nodeIndex)));
+  }
+
+  private ClusterConfig loadChangedConfig(UnaryOperator<String> change) throws IOException {
+    return ConfigLoader.loadConfig(
+        Files.writeString(
+            directory.resolve("changed.yaml"),
+            change.apply(Files.readString(directory.resolve("crosswind.yaml")))));
   }
 
   void waitUntilReady(int nodeIndex) {

@@ -6,6 +6,7 @@ import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.server.execution.worker.Assignment;
+import io.crosswind.server.execution.worker.StageAssumptions;
 import io.crosswind.server.execution.worker.StageOffer;
 import io.crosswind.server.query.SnapshotReport;
 import java.util.Collection;
@@ -82,6 +83,7 @@ record AdoptableStages(Map<Long, Run> runs, Set<Site> closedSites) {
       Assignment.StageTask task = offered.task();
       Stage stage = task.stage();
       if (finishedNumbers.containsAll(task.producerNumbers())
+          && task.assumptions().equals(StageAssumptions.create(stage, catalog))
           && task.tableVersions().equals(StageEntry.listTableVersions(stage, catalog))) {
         var id = new Assignment.RunId(executionOffers.getFirst().executionId(), number);
         runs.put(stage.id(), new Run(id, stage, offered.progress(), snapshots.get(stage.site())));

@@ -182,6 +182,16 @@ public final class Coordinator implements QueryService, AutoCloseable {
   }
 
   @Override
+  public boolean isSourceReachable(String source) {
+    return services
+        .config()
+        .get()
+        .findSource(source)
+        .filter(services.catalogService().getSourceProbe()::isReachable)
+        .isPresent();
+  }
+
+  @Override
   public Optional<String> findUnavailabilityReason() {
     Optional<String> drainReason = services.membership().findDrainReason();
     if (drainReason.isPresent()) {
@@ -362,7 +372,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
         .telemetry()
         .estimateQuery(
             query.plan(),
-            query.prediction(),
+            ProofConfirmation.extendPrediction(query, services),
             (System.nanoTime() - query.request().receivedNanos()) / 1e9,
             isStored);
   }

@@ -3,6 +3,7 @@ package io.crosswind.server.execution.coordinator;
 import io.crosswind.planner.adaptive.PlanSwitch;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.balancing.RebindOffer;
@@ -29,6 +30,11 @@ final class Execution {
   /** How long the reports of stages may trail the last row. */
   private static final long FINAL_REPORT_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
 
+  /** Tells the reader of a stored query, whose rows no client has seen, to start again. */
+  static final QueryError RESULT_DISCARDED =
+      QueryError.of(SqlState.QUERY_CANCELED, "a retry has discarded the first rows of the result");
+
+  private final boolean isStored;
   private final long id = ThreadLocalRandom.current().nextLong();
   private final String queryId;
   private final PlannedQuery query;
@@ -43,7 +49,7 @@ final class Execution {
   private final LateBinder lateBinder;
   private final HedgeRace hedgeRace;
   private final RouteChanges routeChanges;
-  private final CancellationToken cancellation = new CancellationToken();
+  private volatile CancellationToken cancellation = new CancellationToken();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private boolean isStopped;
   private long stopNanos;
@@ -57,6 +63,7 @@ final class Execution {
       CoordinatorServices services,
       ReportRouter reportRouter) {
     queryId = context.queryId();
+    isStored = context.storedAttempt() > 0;
     this.query = query;
     this.reservation = reservation;
     this.services = services;
@@ -98,7 +105,9 @@ final class Execution {
   }
 
   /** See {@link RunningPlan#pinStreams}. */
-  synchronized boolean pinStreams(ResultView view, List<Integer> indexes) {
+  synchronized boolean pinStreams(
+      ResultView view, List<Integer> indexes, CancellationToken readerCancellation) {
+    readerCancellation.throwIfCancelled();
     return runningPlan.pinStreams(view, indexes);
   }
 
@@ -114,7 +123,10 @@ final class Execution {
     }
   }
 
-  /** Returns a token that fires if the execution fails, but not if its plan is switched. */
+  /**
+   * Returns a token that fires if the execution fails or discards its result, but not if its plan
+   * is switched.
+   */
   CancellationToken getCancellation() {
     return cancellation;
   }
@@ -271,6 +283,12 @@ final class Execution {
     recovery.checkWorkers();
     if (recovery.hasPendingFailure()) {
       hedgeRace.cancel();
+      if (isStored && runningPlan.hasFixedShape()) {
+        runningPlan.unpinStreams();
+        CancellationToken readerCancellation = cancellation;
+        cancellation = new CancellationToken();
+        readerCancellation.cancel(RESULT_DISCARDED);
+      }
       return recovery.planRetry();
     }
     // Another plan could read rows that only the lost node held.

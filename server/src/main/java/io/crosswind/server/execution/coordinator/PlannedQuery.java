@@ -67,7 +67,7 @@ record PlannedQuery(
       QueryRequest request, Instant now, CoordinatorServices services) {
     long startNanos = System.nanoTime();
     AnalyzedQuery query = request.query();
-    List<@Nullable String> values = normalizeParameters(request, services);
+    List<@Nullable String> values = normalizeParameters(request, now, services);
     List<PlanningRequest.Parameter> parameters = new ArrayList<>();
     for (int index = 0; index < query.parameterTypes().size(); index++) {
       parameters.add(
@@ -134,13 +134,13 @@ record PlannedQuery(
    * An invalid value of a source's type may be an enum label that the catalog does not have yet.
    */
   private static List<@Nullable String> normalizeParameters(
-      QueryRequest request, CoordinatorServices services) {
+      QueryRequest request, Instant now, CoordinatorServices services) {
     AnalyzedQuery query = request.query();
     Supplier<List<@Nullable String>> normalization =
         () ->
             services
                 .localDatabase()
-                .normalizeParameters(query, request.parameterValues(), request.settings());
+                .normalizeParameters(query, request.parameterValues(), request.settings(), now);
     try {
       return normalization.get();
     } catch (QueryException failure) {

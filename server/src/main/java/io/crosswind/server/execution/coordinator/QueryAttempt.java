@@ -19,6 +19,7 @@ import io.crosswind.server.query.StageReport;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ final class QueryAttempt {
   private Timeouts.@Nullable Timeout timeout;
   private volatile PlannedQuery query;
   private volatile Execution execution;
+  private volatile ProofConfirmation proofConfirmation = new ProofConfirmation(Map.of());
   private volatile ExecutionSummary abandonedWork = ExecutionSummary.EMPTY;
   private volatile long rowCount;
   private boolean hasLostNode;
@@ -122,6 +124,8 @@ final class QueryAttempt {
     rowCount = 0;
     ResultReader reader =
         new ResultReader(execution, services.worker(), context.storedAttempt() == 0);
+    ProofConfirmation confirmation = ProofConfirmation.start(query.request().query(), services);
+    proofConfirmation = confirmation;
     long maxResultMb = services.config().get().limits().maxResultMb();
     return new BatchSource() {
       private long readRowCount;
@@ -130,6 +134,9 @@ final class QueryAttempt {
       @Override
       public @Nullable Batch readBatch() {
         cancellation.throwIfCancelled();
+        if (readRowCount == 0) {
+          confirmation.awaitResponses(cancellation);
+        }
         Batch batch = reader.readBatch();
         if (batch != null) {
           readByteCount += batch.getByteCount();
@@ -153,9 +160,13 @@ final class QueryAttempt {
 
   /**
    * Replaces an execution of which no row has reached the client, and rethrows {@code failure} if a
-   * new one cannot help or the retry budget is spent.
+   * new one cannot help or the retry budget is spent. An execution that has only discarded its
+   * result continues.
    */
   void restartExecution(QueryException failure) {
+    if (failure.getError().equals(Execution.RESULT_DISCARDED)) {
+      return;
+    }
     execution.fail(failure.getError());
     cancellation.throwIfCancelled();
     PlannedQuery newQuery = planRestart(failure.getError()).orElseThrow(() -> failure);
@@ -285,8 +296,15 @@ final class QueryAttempt {
   private QueryRequest reanalyzeQuery(QueryRequest request) {
     execution
         .findChangedSource()
+        .or(proofConfirmation::findChangedSource)
         .ifPresent(source ->
-            services.catalogService().refreshChangedSource(source, request.query().tables()));
+            cancellation.await(
+                CompletableFuture.runAsync(
+                    () ->
+                        services
+                            .catalogService()
+                            .refreshChangedSource(source, request.query().tables()),
+                    Thread::startVirtualThread)));
     return requestBuilder.buildRequest(request.origin());
   }
 

@@ -1,5 +1,6 @@
 package io.crosswind.server.execution.coordinator;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -15,6 +16,7 @@ import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.RequestBuilder;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +30,8 @@ final class QueryTakeover {
 
   /** A query that has been on this many failed nodes may be what makes them fail. */
   static final int MAX_ATTEMPT = 5;
+
+  private static final Duration CATALOG_TIMEOUT = Duration.ofMinutes(1);
 
   /** Registers and starts an attempt. */
   interface AttemptStarter {
@@ -69,6 +73,7 @@ final class QueryTakeover {
             SqlState.CONNECTION_FAILURE,
             "%d nodes failed while they coordinated the query".formatted(MAX_ATTEMPT));
       }
+      awaitCatalog();
       PlannedQuery newQuery =
           new RetryBudget(System::nanoTime).retryPlanning(() -> planQuery(saved));
       AdoptableStages adoptable = offers.selectStages(newQuery.request().query().catalog());
@@ -98,6 +103,15 @@ final class QueryTakeover {
         offers.rejectUnusedOffers(List.of());
         failQuery(report, error);
       }
+    }
+  }
+
+  /** Names and column types may resolve differently before every source has been imported. */
+  private void awaitCatalog() {
+    long startNanos = System.nanoTime();
+    while (!services.catalogService().isLoaded()
+        && System.nanoTime() - startNanos < CATALOG_TIMEOUT.toNanos()) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
     }
   }
 

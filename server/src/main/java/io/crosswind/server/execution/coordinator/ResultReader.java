@@ -28,6 +28,7 @@ final class ResultReader implements BatchSource {
 
   private final Execution execution;
   private final Worker worker;
+  private final CancellationToken readerCancellation;
   private final boolean isPrinted;
   private @Nullable BatchSource source;
 
@@ -39,6 +40,7 @@ final class ResultReader implements BatchSource {
     this.isPrinted = isPrinted;
     this.execution = execution;
     this.worker = worker;
+    readerCancellation = execution.getCancellation();
   }
 
   @Override
@@ -53,19 +55,18 @@ final class ResultReader implements BatchSource {
     Prefix prefix = readPrefix(view.streamIds(), view.cancellation());
     List<Integer> indexes = IntStream.range(0, view.streamIds().size()).boxed().toList();
     if (prefix.isWhole()) {
-      return execution.pinStreams(view, indexes)
+      return execution.pinStreams(view, indexes, readerCancellation)
           ? new ResultDecoder(prefix.morsels()::poll, isPrinted, new CancellationToken())
           : null;
     }
     execution.awaitRecovery();
-    if (!execution.pinStreams(view, List.of())) {
+    if (!execution.pinStreams(view, List.of(), readerCancellation)) {
       return null;
     }
-    CancellationToken cancellation = execution.getCancellation();
     return new ResultDecoder(
-        new SpoolUnion(indexes.stream().map(this::pinStream).toList(), cancellation),
+        new SpoolUnion(indexes.stream().map(this::pinStream).toList(), readerCancellation),
         isPrinted,
-        cancellation);
+        readerCancellation);
   }
 
   /** With the shape fixed, {@code index} is the same part of the result under every plan. */
@@ -77,8 +78,8 @@ final class ResultReader implements BatchSource {
   private @Nullable Spool tryPinStream(ResultView view, int index) {
     List<Integer> streamIds = List.of(view.streamIds().get(index));
     var _ = readPrefix(streamIds, view.cancellation());
-    return execution.pinStreams(view, List.of(index))
-        ? worker.getSpools(execution.getId(), streamIds, execution.getCancellation()).getFirst()
+    return execution.pinStreams(view, List.of(index), readerCancellation)
+        ? worker.getSpools(execution.getId(), streamIds, readerCancellation).getFirst()
         : null;
   }
 
@@ -108,6 +109,7 @@ final class ResultReader implements BatchSource {
   private <T> T openCurrent(Function<ResultView, @Nullable T> opener) {
     while (true) {
       ResultView view = execution.getResultView();
+      readerCancellation.throwIfCancelled();
       try {
         T opened = opener.apply(view);
         if (opened != null) {

@@ -111,6 +111,12 @@ final class RunningPlan {
     return true;
   }
 
+  /** Allows any switch again, because the rows that were read have been discarded. */
+  void unpinStreams() {
+    hasFixedShape = false;
+    pinnedStageIds.clear();
+  }
+
   /**
    * Dispatches the first plan, and records the {@code takeoverCount} takeovers so far as switches.
    */
@@ -186,6 +192,10 @@ final class RunningPlan {
 
   /** Throws a transient error if a stage needs a node that has lost its state. */
   void dispatchStages() {
+    for (StageEntry entry : graph.listActiveStages()) {
+      SourceCasts.checkNodeTypes(
+          request.query().relation(), entry.getAssumptions(request.query().catalog()).types());
+    }
     if (!dispatcher.dispatchPlan(
         graph, request.query().catalog(), request.options().isPlanForced())) {
       throw new QueryException(

@@ -11,6 +11,7 @@ import io.crosswind.planner.plan.StageProgress.State;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.execution.worker.Assignment;
+import io.crosswind.server.execution.worker.StageAssumptions;
 import io.crosswind.server.execution.worker.WorkerReport;
 import io.crosswind.server.query.SnapshotReport;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ final class StageEntry {
   private long maxInputRowCount = Long.MAX_VALUE;
   private boolean isCancelRequested;
   private @Nullable String description;
+  private @Nullable StageAssumptions assumptions;
   private StageProgress progress = StageProgress.DISPATCHED;
   private long reportedNanos = System.nanoTime();
   private long readyNanos = reportedNanos;
@@ -199,6 +201,15 @@ final class StageEntry {
         listTableVersions(stage, catalog),
         listProducers().stream().map(producer -> producer.number).toList(),
         adoptedRun == null ? null : adoptedRun.id(),
-        maxInputRowCount);
+        maxInputRowCount,
+        getAssumptions(catalog));
+  }
+
+  /** {@code catalog} is the same throughout an execution. */
+  StageAssumptions getAssumptions(Catalog catalog) {
+    if (assumptions == null) {
+      assumptions = StageAssumptions.create(stage, catalog);
+    }
+    return assumptions;
   }
 }

@@ -86,7 +86,8 @@ public record Assignment(
       List<TableVersion> tableVersions,
       List<Integer> producerNumbers,
       @Nullable RunId adoptedRun,
-      long maxInputRowCount) {}
+      long maxInputRowCount,
+      StageAssumptions assumptions) {}
 
   /**
    * A stream of a stage's projected output to {@code targetNode}, which may be this node.

@@ -99,7 +99,7 @@ final class DefinitionHash {
   private static String formatHash(String membersSql) {
     return """
     hashtextextended(concat(c.relkind, c.relhassubclass, c.relrowsecurity, ARRAY(
-        SELECT ROW(attnum, attname, atttypid, atttypmod, attnotnull, attcollation,
+        SELECT ROW(attnum, attname, atttypid, atttypmod, attnotnull, attcollation, attgenerated,
           CASE WHEN attcollation > 100 THEN attcollation::regcollation END,
           CASE WHEN atttypid IN (790, 791) THEN %s END)
         FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped

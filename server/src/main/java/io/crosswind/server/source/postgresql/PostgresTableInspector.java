@@ -122,7 +122,7 @@ record PostgresTableInspector(
                 expression,
                 MAX_REPORTED_VALUE_LENGTH,
                 SqlText.quoteTableName(table),
-                PartitionGuard.formatCondition(expression, values));
+                PartitionGuard.formatRowCondition(expression, values));
     return scanTable(sql, timeZone);
   }
 

@@ -22,7 +22,8 @@ final class SchemaQueries {
   /** A {@link Column} from a row {@code a} like those of {@code pg_attribute}. */
   private static final String COLUMN =
       """
-      json_build_object('name', a.attname, 'isNotNull', a.attnotnull, 'type', json_build_object(
+      json_build_object('name', a.attname, 'isNotNull', a.attnotnull,
+        'isGenerated', a.attgenerated <> '', 'type', json_build_object(
         'name', format_type(a.atttypid, CASE WHEN a.atttypid < 16384 THEN a.atttypmod END),
         'collation', (SELECT collnamespace::regnamespace || '.' || quote_ident(collname)
                       FROM pg_collation WHERE oid = a.attcollation AND oid <> 100)))\
@@ -165,7 +166,7 @@ final class SchemaQueries {
         'name', json_build_object('schema', c.nspname, 'name', c.relname),
         'definitionHash', %1$s,
         'columns', ARRAY(SELECT %2$s FROM (
-            SELECT attname, attnum, atttypid, atttypmod, attcollation,
+            SELECT attname, attnum, atttypid, atttypmod, attcollation, attgenerated,
               attnotnull AND c.relkind <> 'f' AND %3$s AND NOT EXISTS (
                 SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'n'
                   AND NOT convalidated AND conkey = ARRAY[attnum]) AS attnotnull
@@ -214,14 +215,17 @@ final class SchemaQueries {
   /**
    * The constraints of the domain {@code t}. A node checks them again whenever it loads values,
    * including the NULLs of an outer join, so it gets only those that are validated, immutable, free
-   * of user-defined objects and strict. Version 15 prints the field of EXTRACT without quotes.
+   * of user-defined objects and strict. Version 15 prints the field of EXTRACT without quotes. The
+   * functions 67, 157, 1048 and 1053 test strings for equality, which needs no locale.
    */
   private static final String DOMAIN_CHECKS =
       """
       SELECT array_agg(clause ORDER BY conname) FILTER (WHERE is_portable) AS clauses,
+        array_agg(clause ORDER BY conname) FILTER (WHERE is_portable AND needs_locale) AS locale_clauses,
         bool_or(NOT is_portable) AS has_omitted
       FROM (
         SELECT conname, format('CONSTRAINT %I %s', conname, pg_get_constraintdef(k.oid)) AS clause,
+          conbin::text ~ ' :(op)?funcid (?!(67|157|1048|1053) )[^{]* :inputcollid [1-9]' AS needs_locale,
           convalidated AND pg_get_constraintdef(k.oid) !~ 'EXTRACT[(]'
           AND conbin::text !~ '[{](NULLTEST|BOOLEANTEST|DISTINCTEXPR|CASEEXPR|COALESCEEXPR|MINMAXEXPR|COERCEVIAIO|SQLVALUEFUNCTION) '
           AND NOT EXISTS (SELECT FROM pg_depend
@@ -258,9 +262,17 @@ final class SchemaQueries {
           THEN 'RANGE' ELSE 'OPAQUE' END,
         'labels', ARRAY(
           SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
-        'members', ARRAY(SELECT %2$s FROM (SELECT *, false AS attnotnull FROM part) AS a
+        'members', ARRAY(SELECT %2$s FROM (SELECT *, false AS attnotnull, ''::text AS attgenerated FROM part) AS a
           WHERE a.id = t.oid ORDER BY a.attnum),
         'constraints', coalesce(checks.clauses, '{}'),
+        'localeConstraints', coalesce(checks.locale_clauses, '{}'),
+        'castTypes', ARRAY(SELECT DISTINCT format_type(other.oid, NULL)
+          FROM pg_cast JOIN pg_type other ON other.oid IN (castsource, casttarget)
+          WHERE t.oid IN (castsource, casttarget) AND castmethod <> 'i' AND other.oid < 16384
+            AND (other.typcategory = 'S' OR (casttarget = 'json'::regtype AND t.typtype <> 'b'))
+            AND NOT EXISTS (SELECT FROM pg_depend
+              WHERE classid = 'pg_cast'::regclass AND objid = pg_cast.oid AND deptype = 'e' AND t.typtype = 'b')
+          ORDER BY 1),
         'hasOmittedConstraint', t.typnotnull OR coalesce(checks.has_omitted, false),
         'extension', (SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
           WHERE classid = 'pg_type'::regclass AND objid = t.oid AND deptype = 'e'),
@@ -357,7 +369,7 @@ final class SchemaQueries {
       """
       SELECT concat(sum(%s # hashtextextended(concat(c.nspname, '.', c.relname, ARRAY(
           SELECT indexrelid FROM pg_index WHERE indrelid = c.oid AND indisvalid ORDER BY 1)), 0)),
-          (SELECT database::text FROM (%s) AS database)),
+          (SELECT database::text FROM (%s) AS database), (SELECT sum(oid::bigint) FROM pg_cast)),
         concat(sum(hashtextextended(concat_ws(' ', c.oid, c.relpages, c.reltuples, size.is_measured,
           pg_stat_get_analyze_count(c.oid) + pg_stat_get_autoanalyze_count(c.oid),
           round(4 * ln(1 + size.page_count::float8)), round(4 * ln(1 + greatest(size.row_count, 0))),

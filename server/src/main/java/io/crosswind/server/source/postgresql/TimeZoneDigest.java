@@ -6,16 +6,16 @@ import java.util.Map;
 /** Computes a value that is equal on two servers if their rules for a time zone are. */
 public final class TimeZoneDigest {
   /**
-   * Samples the UTC offset every six days from 1840 to 2100, and bisects each change to the second.
+   * Samples the UTC offset every day from 1840 to 2100, and bisects each change to the second.
    * PostgreSQL does not report the release of its time zone database.
    */
   private static final String SQL =
       """
       WITH RECURSIVE sample AS (
         SELECT epoch, pg_catalog.date_part('timezone', pg_catalog.to_timestamp(epoch)) AS utc_offset
-        FROM pg_catalog.generate_series(-4102444800, 4102444800, 518400) epoch
+        FROM pg_catalog.generate_series(-4102444800, 4102444800, 86400) epoch
       ), change (low, high, utc_offset) AS (
-        SELECT epoch, epoch + 518400, utc_offset
+        SELECT epoch, epoch + 86400, utc_offset
         FROM (SELECT *, pg_catalog.lead(utc_offset) OVER (ORDER BY epoch) AS next_offset FROM sample) pair
         WHERE next_offset IS DISTINCT FROM utc_offset
         UNION ALL

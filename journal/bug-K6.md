@@ -1,0 +1,17 @@
+# K6, history-7: a partition was skipped by a constraint that no longer existed
+
+**Found by** a review of the manual's stated limits (K6), and an independent check of clients' records under faults.
+
+**Symptom.** Rows were missing until the next poll, and for longer at a node that had been paused (history-7).
+
+**Cause.** No statement reads a skipped partition, so nothing verified its proof.
+
+**Fix.** Each execution asks the primary of every proven partition for its definition hash, on the gateway's control connection,
+and releases no row before the answers. All are asked, because keys, limits and switches also skip partitions at run time. Equal
+requests within 10 ms are shared. One case remains: a source that is unreachable, or has had no gateway for 10 s, keeps its last
+proof, since its outage must not fail other regions' queries. `trust_values` asks nothing.
+
+**Test.** `StaleCatalogTest.partitionIsNotSkippedByADroppedConstraint`.
+
+**Cost.** A query of such a table takes at least a round trip to its farthest primary, and waits while a gateway is replaced.
+Estimates include the round trip. Not measured.

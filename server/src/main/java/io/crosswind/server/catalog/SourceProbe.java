@@ -1,0 +1,169 @@
+package io.crosswind.server.catalog;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.SourceConfig;
+import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.source.SourceGateway;
+import io.crosswind.server.source.SourceIdentity;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks a source, after a query's submission, for what no statement of the query may verify: whether
+ * it is reachable, and whether the constraints that prove its partitions' values still exist.
+ */
+public final class SourceProbe {
+  /** Covers the replacement of a failed gateway. After it, a source counts as unreachable. */
+  private static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
+  /** Equal requests are sent at most this often, and the queries in between share the next. */
+  private static final Duration SHARING_INTERVAL = Duration.ofMillis(10);
+
+  /** {@code identity} is that of the server's {@code source} in the caller's catalog. */
+  public record Request(String source, String server, String identity, List<TableVersion> tables) {}
+
+  /** {@code change} is null if the tables are as the caller assumes, or cannot be read. */
+  public record Response(boolean isReachable, @Nullable QueryError change) {}
+
+  private final Membership membership;
+  private final Exchange exchange;
+  private final SourceGateway gateway;
+  private final Map<Request, CompletableFuture<Response>> unsentRequests =
+      new ConcurrentHashMap<>();
+  private final Cache<Request, Boolean> recentRequests =
+      Caffeine.newBuilder().expireAfterWrite(SHARING_INTERVAL).executor(Runnable::run).build();
+
+  SourceProbe(Membership membership, Exchange exchange, SourceGateway gateway) {
+    this.membership = membership;
+    this.exchange = exchange;
+    this.gateway = gateway;
+    exchange.registerCallHandler(Request.class, (_, request) -> serveRequest(request));
+  }
+
+  /** Returns, by source, the partitions of {@code tables} whose values a constraint proves. */
+  public static Map<String, List<TableVersion>> mapProvenPartitions(
+      Catalog catalog, Set<TableName> tables, ClusterConfig config) {
+    return tables.stream()
+        .flatMap(name -> Stream.ofNullable(catalog.tables().get(name)))
+        .filter(table ->
+            table.partitionColumn() != null
+                && config.tables().stream()
+                    .noneMatch(
+                        each -> each.trustsValues() && each.name().equals(table.name().name())))
+        .flatMap(table -> table.partitions().stream())
+        .filter(partition -> !partition.values().isEmpty())
+        .map(LogicalTable.Partition::table)
+        .collect(
+            Collectors.groupingBy(
+                SourceTable::source,
+                Collectors.mapping(
+                    table -> new TableVersion(table.name(), table.definitionHash(), table.traits()),
+                    Collectors.toList())));
+  }
+
+  /** Returns the server's answer to a request that is sent after this call. */
+  public CompletableFuture<Response> sendRequest(Request request) {
+    return unsentRequests.computeIfAbsent(
+        request,
+        _ ->
+            CompletableFuture.supplyAsync(
+                () -> {
+                  if (recentRequests.getIfPresent(request) != null) {
+                    Uninterruptibles.sleepUninterruptibly(SHARING_INTERVAL);
+                  }
+                  recentRequests.put(request, true);
+                  unsentRequests.remove(request);
+                  return callGateway(request);
+                },
+                Thread::startVirtualThread));
+  }
+
+  /**
+   * Blocks. Returns whether any server of {@code source} answers its gateway, or the successor of a
+   * failed one.
+   */
+  public boolean isReachable(SourceConfig source) {
+    List<CompletableFuture<Response>> responses =
+        source.servers().stream()
+            .map(server ->
+                sendRequest(
+                    new Request(source.name(), server.name(), source.formatIdentity(), List.of())))
+            .toList();
+    return responses.stream().anyMatch(response -> response.join().isReachable());
+  }
+
+  private Response callGateway(Request request) {
+    // One attempt counts for at most its timeout, so that a pause of this node does not end the
+    // wait.
+    for (long waitNanos = 0; waitNanos < GATEWAY_TIMEOUT.toNanos(); ) {
+      long startNanos = System.nanoTime();
+      Optional<Response> response =
+          membership
+              .findGateway(request.server())
+              .flatMap(node ->
+                  exchange
+                      .call(node, request, Response.class, CALL_TIMEOUT)
+                      .handle((received, _) -> Optional.ofNullable(received))
+                      .join());
+      if (response.isPresent()) {
+        return response.get();
+      }
+      Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
+      waitNanos += Math.min(System.nanoTime() - startNanos, CALL_TIMEOUT.toNanos());
+    }
+    return new Response(false, null);
+  }
+
+  /** Throws if this node is not, or no longer, the server's gateway. */
+  private Response serveRequest(Request request) {
+    ClusterConfig config = gateway.getConfig();
+    try {
+      SourceIdentity.checkIdentity(
+          config, request.source(), request.identity(), membership.getLocalNode());
+      List<Long> hashes = gateway.readDefinitionHashes(request.server(), request.tables());
+      SourceIdentity.checkIdentity(
+          gateway.getConfig(), request.source(), request.identity(), membership.getLocalNode());
+      return new Response(
+          true,
+          hashes.equals(Lists.transform(request.tables(), TableVersion::definitionHash))
+              ? null
+              : QueryError.of(
+                      SqlState.SERIALIZATION_FAILURE,
+                      "source \"%s\": a partition was altered or dropped"
+                          .formatted(request.source()))
+                  .withKind(QueryError.Kind.SCHEMA_CHANGED));
+    } catch (QueryException failure) {
+      if (failure.getError().kind() == QueryError.Kind.SCHEMA_CHANGED) {
+        return new Response(true, failure.getError());
+      }
+      if (!gateway.isOwner(request.server()) || !gateway.getConfig().equals(config)) {
+        throw failure;
+      }
+      return new Response(false, null);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.crosswind.server.execution.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.planner.cost.ClusterCostModel;
+import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.server.catalog.SourceProbe;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.query.AnalyzedQuery;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+
+/**
+ * Confirms, while an execution runs, the constraints by which its plans skip partitions. A source
+ * that is unreachable keeps its last proof, so that it fails only the queries that read it.
+ *
+ * @param responses by source
+ */
+record ProofConfirmation(Map<String, CompletableFuture<SourceProbe.Response>> responses) {
+  static ProofConfirmation start(AnalyzedQuery query, CoordinatorServices services) {
+    Map<String, CompletableFuture<SourceProbe.Response>> responses = new TreeMap<>();
+    mapProvenPartitions(query, services)
+        .forEach((source, tables) -> {
+          String identity = requireNonNull(query.catalog().sources().get(source)).identity();
+          responses.put(
+              source,
+              services
+                  .catalogService()
+                  .getSourceProbe()
+                  .sendRequest(new SourceProbe.Request(source, source, identity, tables)));
+        });
+    return new ProofConfirmation(responses);
+  }
+
+  /** Returns the query's prediction, extended to the round trip of its slowest confirmation. */
+  static Prediction extendPrediction(PlannedQuery query, CoordinatorServices services) {
+    Prediction prediction = query.prediction();
+    double delaySeconds = 0;
+    for (String source : mapProvenPartitions(query.request().query(), services).keySet()) {
+      ClusterCostModel model = services.telemetry().getCostModel();
+      var primary = model.getState().servers().get(source);
+      if (primary != null) {
+        double seconds =
+            primary.path().roundTripSeconds()
+                + 2
+                    * model.predictTransferSeconds(
+                        model.getCoordinatorNode(), primary.site().node(), 0);
+        delaySeconds = Math.max(delaySeconds, seconds - prediction.seconds());
+      }
+    }
+    return new Prediction(
+        prediction.seconds() + delaySeconds,
+        prediction.p90Seconds() + delaySeconds,
+        prediction.queueSeconds(),
+        prediction.objectiveSeconds(),
+        prediction.stages());
+  }
+
+  /** Blocks, and throws if a partition has changed. */
+  void awaitResponses(CancellationToken cancellation) {
+    for (CompletableFuture<SourceProbe.Response> response : responses.values()) {
+      QueryError change = cancellation.await(response).change();
+      if (change != null) {
+        throw new QueryException(change);
+      }
+    }
+  }
+
+  Optional<String> findChangedSource() {
+    return responses.entrySet().stream()
+        .filter(entry ->
+            entry.getValue().state() == Future.State.SUCCESS
+                && entry.getValue().resultNow().change() != null)
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  private static Map<String, List<TableVersion>> mapProvenPartitions(
+      AnalyzedQuery query, CoordinatorServices services) {
+    return SourceProbe.mapProvenPartitions(
+        query.catalog(), query.tables(), services.config().get());
+  }
+}

@@ -1,0 +1,59 @@
+package io.crosswind.server.session;
+
+import com.google.common.base.Splitter;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.SourceProfile;
+import io.crosswind.server.lexer.SqlLexer;
+import io.crosswind.server.lexer.SqlToken;
+import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.NamedRelation;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The private PostgreSQL skips a schema that it lacks, and would find a later table of the same
+ * name.
+ */
+final class SearchPathCheck {
+  private SearchPathCheck() {}
+
+  /**
+   * Throws 57P03 if an unqualified name was resolved behind a source that has not been imported.
+   */
+  static void checkSources(AnalyzedQuery query, SessionSettings settings) {
+    Map<String, SourceProfile> sources = query.catalog().sources();
+    if (sources.values().stream().allMatch(SourceProfile::isImported)) {
+      return;
+    }
+    List<String> schemas =
+        Splitter.on(',')
+            .trimResults()
+            .splitToStream(settings.searchPath())
+            .map(name ->
+                name.startsWith("\"") ? name.replace("\"", "") : name.toLowerCase(Locale.ROOT))
+            .dropWhile(name -> !sources.containsKey(name) || sources.get(name).isImported())
+            .toList();
+    for (NamedRelation relation : query.relations()) {
+      if (schemas.contains(relation.name().schema())
+          && hasUnqualifiedName(query.sql(), relation.name().name())) {
+        throw new QueryException(
+            SqlState.CANNOT_CONNECT_NOW,
+            "cannot resolve \"%s\", because source \"%s\" is on search_path and its schema has not been imported yet"
+                .formatted(relation.name().name(), schemas.getFirst()));
+      }
+    }
+  }
+
+  private static boolean hasUnqualifiedName(String sql, String name) {
+    List<SqlToken> tokens = SqlLexer.tokenizeSql(sql);
+    return IntStream.range(1, tokens.size())
+        .anyMatch(index ->
+            tokens.get(index).isIdentifier()
+                && tokens.get(index).value().equals(name)
+                && !tokens.get(index - 1).matches("."));
+  }
+}
