@@ -80,6 +80,9 @@ final class AddUserCommand implements Callable<Integer> {
   }
 
   private User createUser() {
+    if (options.name.contains("\uFFFD")) {
+      throw new ConfigException("the user name is not valid in this locale; set LC_ALL=C.UTF-8");
+    }
     try {
       return new User(
           options.name,

@@ -87,7 +87,9 @@ final class VoterSupervisor {
       nextStartNanos = System.nanoTime() + RESTART_DELAY.toNanos();
       recoveryIndex = membership.getHighestCommittedIndex();
       membership.checkDisk();
-      if (!membership.hasDiskProblem() && ++failureCount == DAMAGE_FAILURE_COUNT) {
+      if (!membership.hasDiskProblem()
+          && voter.hasStorage()
+          && ++failureCount == DAMAGE_FAILURE_COUNT) {
         membership.setLogProblem(
             Optional.of(
                 "this node's copy of the query log is damaged: "
@@ -102,9 +104,13 @@ final class VoterSupervisor {
         && voter.getState().committedIndex() >= recoveryIndex
         && (voter.isReplicating()
             || System.nanoTime() - nextStartNanos > COMMIT_STALL_TIMEOUT.toNanos())) {
-      failureCount = 0;
-      membership.setLogProblem(Optional.empty());
+      clearFailures();
     }
+  }
+
+  private void clearFailures() {
+    failureCount = 0;
+    membership.setLogProblem(Optional.empty());
   }
 
   /** Continues like a voter with an empty disk. */
@@ -158,12 +164,14 @@ final class VoterSupervisor {
     String node = membership.getLocalNode();
     return !membership.listConfiguredVoters().contains(node)
         && voter.hasStorage()
+        && (voter.isStarted() || !voter.hasEntries())
         && membership
             .findLeader()
             .flatMap(membership::findStatus)
             .filter(leader ->
                 !leader.role().activeVoters().contains(node)
-                    && !leader.role().configuredVoters().contains(node))
+                    && !leader.role().configuredVoters().contains(node)
+                    && voter.canFollow(leader.role().logId()))
             .isPresent();
   }
 
@@ -174,13 +182,19 @@ final class VoterSupervisor {
   private void startVoter() throws IOException {
     List<String> voters = membership.listConfiguredVoters();
     int voterIndex = voters.indexOf(membership.getLocalNode());
-    if (voter.hasEntries() || (voterIndex >= 0 && membership.doesLogExist())) {
+    if (voter.hasEntries()
+        || (voterIndex >= 0 && (membership.doesLogExist() || voter.isAwaitingLog()))) {
       voter.start(List.of(), Math.max(0, voterIndex));
     } else if (voterIndex >= 0
         && voters.stream().allMatch(membership::isAlive)
         && membership.isViewComplete(FOUNDING_DELAY)) {
       LOGGER.info("creating the query log with voters {}", voters);
       voter.start(voters, voterIndex);
+    } else if (membership.findLeader().isPresent()) {
+      voter.recordExistingLog();
+      if (failureCount > 0) {
+        clearFailures();
+      }
     }
   }
 

@@ -23,12 +23,17 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +57,7 @@ public final class HttpServer implements AutoCloseable {
           "no-store");
 
   private final Javalin application;
+  private final QueryEndpoints queries;
 
   /** Binds {@code address} and starts serving. {@code tlsContext} is null for no TLS. */
   public HttpServer(
@@ -63,6 +69,7 @@ public final class HttpServer implements AutoCloseable {
       BooleanSupplier isCopyingLog,
       PrometheusMeterRegistry metrics) {
     var guard = new RequestGuard(accessControl, address);
+    queries = new QueryEndpoints(dispatcher, accessControl);
     application =
         Javalin.create(config -> {
           config.startup.showJavalinBanner = false;
@@ -74,6 +81,8 @@ public final class HttpServer implements AutoCloseable {
           config.http.compressionStrategy = CompressionStrategy.NONE;
           config.jetty.addConnector(
               (server, http) -> createConnector(server, http, address, tlsContext));
+          config.jetty.modifyServer(
+              server -> server.setErrorHandler(HttpServer::sendProtocolError));
           config.routes.before(context -> {
             RESPONSE_HEADERS.forEach(context::header);
             if (!context.path().equals(HEALTH_PATH)) {
@@ -81,6 +90,8 @@ public final class HttpServer implements AutoCloseable {
             }
           });
           config.routes.get(
+              HEALTH_PATH, context -> reportHealth(context, dispatcher, isCopyingLog));
+          config.routes.head(
               HEALTH_PATH, context -> reportHealth(context, dispatcher, isCopyingLog));
           config.routes.get(
               "/v1/cluster", context -> context.json(ApiJson.formatStatus(clusterStatus.get())));
@@ -90,7 +101,7 @@ public final class HttpServer implements AutoCloseable {
                   context
                       .contentType("text/plain; version=0.0.4; charset=utf-8")
                       .result(metrics.scrape()));
-          addQueryRoutes(config.routes, new QueryEndpoints(dispatcher, accessControl));
+          addQueryRoutes(config.routes, queries);
           ConsoleAssets.addRoutes(config.routes);
           addErrorHandlers(config.routes);
         });
@@ -104,6 +115,10 @@ public final class HttpServer implements AutoCloseable {
     }
   }
 
+  public boolean hasDownloads() {
+    return queries.hasDownloads();
+  }
+
   @Override
   public void close() {
     application.stop();
@@ -114,6 +129,8 @@ public final class HttpServer implements AutoCloseable {
       HttpConfiguration http,
       InetSocketAddress address,
       @Nullable SSLContext tlsContext) {
+    // Otherwise a connection's earlier Authorization header replaces one that differs only in case.
+    http.setHeaderCacheCaseSensitive(true);
     SslContextFactory.Server tls = null;
     if (tlsContext != null) {
       tls = new SslContextFactory.Server();
@@ -173,6 +190,18 @@ public final class HttpServer implements AutoCloseable {
           }
           sendError(context, getStatus(error), error);
         });
+  }
+
+  /** Answers a request that Jetty has rejected before any route. */
+  private static boolean sendProtocolError(Request request, Response response, Callback callback) {
+    var error =
+        QueryError.of(
+            SqlState.PROTOCOL_VIOLATION,
+            String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE)));
+    response.getHeaders().put("Content-Type", "application/json");
+    Content.Sink.write(
+        response, true, "{\"error\":%s}".formatted(ApiJson.formatError(error)), callback);
+    return true;
   }
 
   private static HttpStatus getStatus(QueryError error) {

@@ -29,6 +29,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ final class QueryEndpoints {
           Math.clamp(Runtime.getRuntime().maxMemory() / PAGE_HEAP_BYTE_COUNT, 4, 1000),
           RESERVED_PAGE_COUNT);
 
+  private final AtomicInteger downloadCount = new AtomicInteger();
   private final QueryDispatcher dispatcher;
   private final AccessControl accessControl;
 
@@ -166,6 +168,7 @@ final class QueryEndpoints {
           SqlState.INVALID_PARAMETER_VALUE,
           "format must be one of %s, got \"%s\"".formatted(FORMATS, format));
     }
+    downloadCount.incrementAndGet();
     try (var _ =
         pages.acquirePermit(
             RequestGuard.getClient(context).userName(),
@@ -173,7 +176,13 @@ final class QueryEndpoints {
             "other downloads",
             new CancellationToken())) {
       sendResults(context, report, format);
+    } finally {
+      downloadCount.decrementAndGet();
     }
+  }
+
+  boolean hasDownloads() {
+    return downloadCount.get() > 0;
   }
 
   private void sendResults(Context context, QueryReport report, String format) throws IOException {

@@ -1,10 +1,12 @@
 package io.crosswind.server.http;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,16 +31,28 @@ record Submission(String sql, List<@Nullable String> parameters, Map<String, Str
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .enable(
-              DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
-              DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
+
+  /** Returns the numbers of parameters and settings as strings, exactly as they are written. */
+  private static final class NumberTextParser extends JsonParserDelegate {
+    NumberTextParser(JsonParser parser) {
+      super(parser);
+    }
+
+    @Override
+    public @Nullable JsonToken nextToken() throws IOException {
+      JsonToken token = super.nextToken();
+      return token != null && token.isNumeric() && getParsingContext().getNestingDepth() > 1
+          ? JsonToken.VALUE_STRING
+          : token;
+    }
+  }
 
   static Submission parseBody(byte[] body) {
     JsonNode root;
-    try {
-      root = MAPPER.readTree(body);
+    try (var parser = new NumberTextParser(MAPPER.createParser(body))) {
+      root = Objects.requireNonNullElse(MAPPER.readTree(parser), MAPPER.missingNode());
     } catch (IOException failure) {
       String reason =
           failure instanceof JacksonException json

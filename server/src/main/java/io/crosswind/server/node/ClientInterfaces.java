@@ -27,6 +27,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
@@ -42,6 +43,7 @@ final class ClientInterfaces implements AutoCloseable {
   private final QueryDispatcher dispatcher;
   private final ViewCatalog views;
   private final List<Runnable> closeActions = new ArrayList<>();
+  private volatile BooleanSupplier hasDownloads = () -> false;
 
   /** Reads the users file. No port is open before {@link #start}. */
   ClientInterfaces(
@@ -101,16 +103,22 @@ final class ClientInterfaces implements AutoCloseable {
         new PgWireServer(sqlAddress, tlsContext, dispatcher, accessControl, exchange, membership)
             ::close);
     var httpAddress = new InetSocketAddress(node.listenHost(), node.httpPort());
-    closeActions.add(
+    var httpServer =
         new HttpServer(
-                httpAddress,
-                tlsContext,
-                dispatcher,
-                accessControl,
-                clusterStatus,
-                membership::isCopyingLog,
-                metrics)
-            ::close);
+            httpAddress,
+            tlsContext,
+            dispatcher,
+            accessControl,
+            clusterStatus,
+            membership::isCopyingLog,
+            metrics);
+    closeActions.add(httpServer::close);
+    hasDownloads = httpServer::hasDownloads;
+  }
+
+  /** Returns whether no HTTP client is reading a result. */
+  boolean isIdle() {
+    return !hasDownloads.getAsBoolean();
   }
 
   @Override

@@ -84,6 +84,11 @@ final class ResultDirectory {
     Files.move(pendingFile, clockFile, StandardCopyOption.ATOMIC_MOVE);
   }
 
+  /** Returns whether the directory was missing. */
+  boolean recreateIfMissing() {
+    return directory.toFile().mkdir();
+  }
+
   private Instant readClock() {
     return startTime.plusNanos(System.nanoTime() - startNanos);
   }
@@ -124,7 +129,9 @@ final class ResultDirectory {
 
   /** A damaged file is kept, because the other copy may be damaged in other pages. */
   boolean hasIntactCopy(String name) {
-    return commitNanos.containsKey(name) && !damagedNames.contains(name);
+    return commitNanos.containsKey(name)
+        && !damagedNames.contains(name)
+        && Files.exists(getPath(name));
   }
 
   /**

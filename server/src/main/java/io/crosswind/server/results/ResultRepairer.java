@@ -84,6 +84,10 @@ final class ResultRepairer {
 
   /** Called by one thread, after each change of membership and while it {@link #hasWork}. */
   void repairResults() {
+    if (directory.recreateIfMissing()) {
+      LOGGER.error("the result directory was deleted; the other nodes will copy its results again");
+      isDamageUnannounced.set(true);
+    }
     long nowNanos = System.nanoTime();
     List<String> peers = replicator.listPeers();
     for (String node : peers) {

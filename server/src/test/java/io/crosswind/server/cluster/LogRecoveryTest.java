@@ -8,6 +8,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Bytes;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryState;
@@ -259,6 +260,65 @@ class LogRecoveryTest {
         assertThat(cluster.getLog(node).listRecentReports(null, 100)).hasSize(count);
       }
     }
+  }
+
+  @Test
+  void foundsNoSecondLogWhenTheOnlyVoterRoleMovesToANodeThatStartsFirst() throws IOException {
+    TestConfigs.createConfig(directory, 2, ", voter: true", "sources: []");
+    Path file = directory.resolve("crosswind.yaml");
+    String text = Files.readString(file);
+    cluster =
+        new TestCluster(
+            directory,
+            ConfigLoader.loadConfig(
+                Files.writeString(file, text.replaceFirst("(n1.*)true", "$1false"))));
+    saveQuery("n0", "acknowledged", "SELECT 1");
+    waitUntil(() -> Files.exists(directory.resolve("n1", "query-log", "incomplete")));
+    stopNodes("n0", "n1");
+    cluster.updateConfig(
+        ConfigLoader.loadConfig(
+            Files.writeString(file, text.replaceFirst("(n0.*)true", "$1false"))));
+
+    startNodes("n1");
+    assertNoLeader("n1");
+    startNodes("n0");
+    waitUntil(() -> listFiles("n0", "log_.*").isEmpty());
+    assertSaved("acknowledged", "n0", "n1");
+    waitUntil(() -> cluster.getNode("n0").cluster().countLocalQueries() == 0);
+  }
+
+  @Test
+  void ignoresTheViewsAndCommitsOfANonVoterThatMissedAReset() throws IOException {
+    startCluster(4);
+    for (int id = 1; id <= 20; id++) {
+      saveView("n3", "old" + id, id);
+    }
+    cluster.getNode("n3").exchange().setSuspended(true);
+    stopNodes(VOTERS);
+    for (String node : VOTERS) {
+      cluster.eraseDisk(node);
+    }
+    startNodes(VOTERS);
+    saveOnAllVoters("acknowledged");
+    saveView("n1", "new", 100);
+
+    cluster.getNode("n3").exchange().setSuspended(false);
+    cluster.awaitQuorum();
+    stopNodes(getMembership("n3").findLeader().orElseThrow());
+    assertSaved("acknowledged", "n3");
+    assertThat(cluster.getNode("n3").cluster().getViewStore().readLatestSnapshot().views())
+        .extracting(SavedView::name)
+        .containsExactly("new");
+  }
+
+  private void saveView(String node, String name, long transactionId) {
+    cluster
+        .getNode(node)
+        .cluster()
+        .getViewStore()
+        .commitTransaction(
+            ViewStoreTest.createSave(
+                ViewStoreTest.createView(name, transactionId), SavedView.ABSENT_VERSION));
   }
 
   private void startCluster(int nodeCount) throws IOException {

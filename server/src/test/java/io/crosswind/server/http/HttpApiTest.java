@@ -111,6 +111,22 @@ class HttpApiTest {
   }
 
   @Test
+  void bindsNumbersAsTheyAreWritten() throws IOException {
+    String body = "{\"sql\": \"SELECT $1::text, $2::float8\", \"parameters\": [0.00000025, -0.0]}";
+    String path = first.waitForQuery(first.sendRequest("POST", "/v1/queries", body));
+    assertThat(first.getPath(path + "/results").parseJson().get("rows"))
+        .hasToString("[[\"0.00000025\",\"-0\"]]");
+  }
+
+  @Test
+  void answersOversizedHeadersWithJson() throws IOException {
+    ApiClient.Response response =
+        first.sendRequest("GET", "/v1/cluster", "", "Cookie", "x".repeat(9_000));
+    assertThat(response.status()).isEqualTo(431);
+    assertThat(response.parseJson().at("/error/sqlstate").asText()).isEqualTo("08P01");
+  }
+
+  @Test
   void returnsSameQueryForRepeatedIdempotencyKey() {
     String sql = "SELECT count(*) FROM orders";
     assertThat(second.postSql(sql, "Idempotency-Key", "k").body())

@@ -174,6 +174,18 @@ class ReplicatedResultStoreTest {
     assertThat(timeouts.getFirst()).isGreaterThan(Duration.ofSeconds(16_000_000 / 50_000));
   }
 
+  @Test
+  void restoresADirectoryThatIsDeletedWhileTheNodeRuns() throws IOException {
+    try (TestCluster cluster = startCluster(2)) {
+      writeResult(cluster.getNode("n0").results(), List.of("value"));
+      Path file = directory.resolve("n0", "results", "q.1");
+      Files.delete(file);
+      Files.delete(file.getParent());
+
+      await().atMost(TestCluster.TIMEOUT).until(() -> Files.exists(file));
+    }
+  }
+
   private TestCluster startCluster(int nodeCount) throws IOException {
     return new TestCluster(
         directory, TestConfigs.createConfig(directory, nodeCount, "sources: []"));

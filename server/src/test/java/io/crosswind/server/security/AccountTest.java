@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crosswind.server.http.ApiClient;
 import io.crosswind.server.node.TestCluster;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -124,5 +126,42 @@ class AccountTest {
       Files.delete(file);
       Files.move(movedFile, file);
     }
+  }
+
+  @Test
+  void comparesCredentialsWithCaseOnOneConnection() throws Exception {
+    cluster.runCommand("change-me", "add-user", "cased");
+    try (var client = new ApiClient(cluster, 0, "cased", "change-me")) {
+      String encoded =
+          Base64.getEncoder().encodeToString("cased:chanMe-me".getBytes(StandardCharsets.UTF_8));
+      for (int index = 0; index < 3; index++) {
+        assertThat(client.getPath("/v1/cluster").status()).isEqualTo(200);
+        assertThat(
+                client
+                    .sendRequest("GET", "/v1/cluster", "", "Authorization", "Basic " + encoded)
+                    .status())
+            .isEqualTo(401);
+      }
+    }
+  }
+
+  @Test
+  void refusesAUserNameThatTheLocaleCannotDecode() {
+    var process =
+        new ProcessBuilder(
+            "sh",
+            "-c",
+            "\"$@\" \"$(printf 'ren\\303\\251')\"",
+            "sh",
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            "io.crosswind.server.cli.Main",
+            "add-user",
+            "--config",
+            cluster.getDirectory().resolve("crosswind.yaml").toString());
+    process.environment().put("LC_ALL", "POSIX");
+
+    assertThat(TestCluster.runProcess(process, "secret\n")).contains("not valid in this locale");
   }
 }

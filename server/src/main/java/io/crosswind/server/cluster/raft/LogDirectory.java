@@ -35,6 +35,7 @@ final class LogDirectory {
     logIdFile = root.resolve("log-id");
     incompleteFile = root.resolve("incomplete");
     hasEntries = hasStoredEntries();
+    isIncomplete = Files.exists(incompleteFile);
   }
 
   Path getRoot() {
@@ -42,7 +43,8 @@ final class LogDirectory {
   }
 
   boolean hasStorage() {
-    return hasEntries || Files.exists(groupDirectory.resolve("current", "raft-meta"));
+    return (hasEntries && Files.exists(groupDirectory))
+        || Files.exists(groupDirectory.resolve("current", "raft-meta"));
   }
 
   boolean hasEntries() {
@@ -67,7 +69,6 @@ final class LogDirectory {
   synchronized StoredLog inspectLog() throws IOException {
     if (inspectedLog == null) {
       logId = Files.exists(logIdFile) ? readLogId() : 0;
-      isIncomplete = Files.exists(incompleteFile);
       StoredLog log = StoredLog.readDirectory(groupDirectory);
       if (log.hasUnreadableTail()) {
         LOGGER.warn(
@@ -117,6 +118,13 @@ final class LogDirectory {
       writeFile(logIdFile, formatLogId(newLogId));
       logId = newLogId;
     }
+  }
+
+  void deleteUnformattedStorage() throws IOException {
+    deleteTree(groupDirectory);
+    Files.deleteIfExists(logIdFile);
+    logId = 0;
+    hasEntries = false;
   }
 
   void deleteReceivedSnapshots() throws IOException {

@@ -126,6 +126,18 @@ public final class RaftVoter {
     return isStarted() && !directory.isIncomplete();
   }
 
+  /** Returns whether this node has stored that a log exists of which it has no complete copy. */
+  public boolean isAwaitingLog() {
+    return directory.isIncomplete();
+  }
+
+  /** Keeps this non-voter from founding a second log if it becomes a voter. */
+  public void recordExistingLog() throws IOException {
+    if (!isAwaitingLog()) {
+      directory.setIncomplete(true);
+    }
+  }
+
   /** Returns whether the stored log can follow the leader of the log with {@code leaderLogId}. */
   public boolean canFollow(long leaderLogId) {
     return isStarted() ? directory.canBelongTo(leaderLogId) : !isStartRefused;
@@ -139,7 +151,7 @@ public final class RaftVoter {
   public synchronized void start(List<String> foundingVoters, int voterIndex) throws IOException {
     boolean hasStorage = hasStorage();
     if (!hasStorage) {
-      deleteStorage();
+      directory.deleteUnformattedStorage();
     }
     StoredLog stored = hasStorage ? directory.inspectLog() : new StoredLog(null, Set.of(), false);
     isStartRefused =
