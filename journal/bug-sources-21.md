@@ -6,7 +6,7 @@
 
 **Cause.** `EXCEPTION WHEN OTHERS` catches the 55P03 of our `lock_timeout`.
 
-**Fix.** A statement that reads a view or policy has no `lock_timeout`. `StatementMonitor` ends it from outside after the same 5 s.
+**Fix.** A statement that reads a view or policy has no `lock_timeout`. `StatementMonitor` ends it from outside after the same 5 s. The first version also ended a function that waits for an advisory lock under its own `SET lock_timeout`, which had worked; such waits are exempt if the database has such a function.
 
 **Test.** `SourceChangeTest.functionCannotCatchTheLockTimeout`.
 

@@ -53,6 +53,25 @@ final class LagTracker {
     }
   }
 
+  /** Measures a standby whose primary is not configured, by what the standby has received. */
+  synchronized void measureOwnLag(ServerSession standby) {
+    long requestNanos = System.nanoTime();
+    ServerSession.RecoveryProgress progress = standby.readRecoveryProgress();
+    LogPosition replayed = standby.readLogPosition();
+    Long receivedOffset = progress.receivedOffset();
+    if (receivedOffset != null) {
+      lag.recordPrimary(
+          requestNanos,
+          new LogPosition(replayed.systemId(), replayed.timeline(), receivedOffset, true));
+    }
+    lag.recordReplica(replayed);
+    if (progress.commitAgeSeconds() < lag.getLagSeconds()) {
+      lag.restoreCheckpoint(
+          new ReplicaLag.Checkpoint(
+              requestNanos - (long) (1e9 * Math.max(0, progress.commitAgeSeconds())), replayed));
+    }
+  }
+
   /** Repeats the same proof, for nodes that were down. */
   private void publishProof(String key, ReplicaLag.Checkpoint checkpoint, ServerSession replica) {
     if (publishedProof == null || !publishedProof.position().equals(checkpoint.position())) {

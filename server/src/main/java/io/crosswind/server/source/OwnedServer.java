@@ -84,9 +84,7 @@ final class OwnedServer implements AutoCloseable {
   void start() {
     Thread.startVirtualThread(this::maintainSession);
     disk.start();
-    if (config.isReplica()) {
-      Thread.startVirtualThread(this::trackLag);
-    }
+    Thread.startVirtualThread(this::trackLag);
   }
 
   ServerConfig getConfig() {
@@ -132,7 +130,9 @@ final class OwnedServer implements AutoCloseable {
   }
 
   double getLagSeconds() {
-    return config.isReplica() ? lagTracker.lag.getLagSeconds() : 0;
+    return config.isReplica() || findSession().filter(ServerSession::isInRecovery).isPresent()
+        ? lagTracker.lag.getLagSeconds()
+        : 0;
   }
 
   boolean isLagging() {
@@ -270,6 +270,9 @@ final class OwnedServer implements AutoCloseable {
   }
 
   private void publishSession(ServerSession opened) {
+    if (!config.isReplica() && opened.isInRecovery()) {
+      lagTracker.measureOwnLag(opened);
+    }
     updateLimits(opened);
     sessionStartNanos = System.nanoTime();
     session.complete(opened);
@@ -312,7 +315,11 @@ final class OwnedServer implements AutoCloseable {
   private void trackLag() {
     while (!shutdown.isCancelled()) {
       try {
-        lagTracker.measureLag(() -> awaitSession(shutdown));
+        if (config.isReplica()) {
+          lagTracker.measureLag(() -> awaitSession(shutdown));
+        } else {
+          findSession().filter(ServerSession::isInRecovery).ifPresent(lagTracker::measureOwnLag);
+        }
       } catch (QueryException failure) {
         LOGGER.debug("cannot measure the lag of replica {}", config.name(), failure);
       }

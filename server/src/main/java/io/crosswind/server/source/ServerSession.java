@@ -10,12 +10,21 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's connections to one run of one server. When the server restarts, falls silent or gets
  * a new gateway, the session closes itself and its snapshots are lost.
  */
 public interface ServerSession extends AutoCloseable {
+  /**
+   * What a standby itself knows of its primary.
+   *
+   * @param receivedOffset the end of the log that it has received; null unless it is streaming
+   * @param commitAgeSeconds the age of the last replayed commit; infinite if there is none
+   */
+  record RecoveryProgress(@Nullable Long receivedOffset, double commitAgeSeconds) {}
+
   /** A consistent view of the server's data. */
   interface Snapshot extends AutoCloseable {
     /**
@@ -82,6 +91,11 @@ public interface ServerSession extends AutoCloseable {
   ProbeSample probeLoad(int clockReadCount, int paddingByteCount);
 
   LogPosition readLogPosition();
+
+  boolean isInRecovery();
+
+  /** Requires {@link #isInRecovery}. */
+  RecoveryProgress readRecoveryProgress();
 
   /** Returns the server's wall clock. */
   long readClockMillis();

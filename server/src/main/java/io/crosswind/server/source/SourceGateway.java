@@ -42,31 +42,6 @@ public final class SourceGateway implements AutoCloseable {
   public record LogPositionRequest(String server) {}
 
   public SourceGateway(
-      ClusterConfig config, Membership membership, Exchange exchange, SourceDriver driver) {
-    this(
-        config,
-        membership,
-        exchange,
-        driver,
-        new SpoolFactory(Path.of(System.getProperty("java.io.tmpdir")), 8 << 20, 1L << 30));
-  }
-
-  public SourceGateway(
-      ClusterConfig config,
-      Membership membership,
-      Exchange exchange,
-      SourceDriver driver,
-      SpoolFactory spoolFactory) {
-    this(
-        config,
-        membership,
-        exchange,
-        driver,
-        spoolFactory,
-        Path.of(System.getProperty("java.io.tmpdir"), "lag-proofs.json"));
-  }
-
-  public SourceGateway(
       ClusterConfig config,
       Membership membership,
       Exchange exchange,
@@ -269,9 +244,10 @@ public final class SourceGateway implements AutoCloseable {
   }
 
   private LogPosition readLogPosition(String name) {
-    return getServer(name)
+    OwnedServer server = getServer(name);
+    return server
         .findSession()
-        .filter(ServerSession::isResponsive)
+        .filter(session -> session.isResponsive() && !server.isLagging())
         .orElseThrow(() ->
             new QueryException(SourceErrors.createUnreachableError("the primary is unreachable")))
         .readLogPosition();

@@ -157,6 +157,20 @@ class SourceChangeTest {
     }
   }
 
+  @Test
+  void countsALockWaitAsQueueTime() {
+    TableVersion table = gateway.readVersion("t");
+    try (SnapshotLease lease = gateway.openSnapshot();
+        PostgresConnection blocker = server.openConnection("postgres")) {
+      blocker.executeScript("BEGIN; LOCK t");
+      var timing = startTask(() -> countRows(lease, "TABLE public.t", table, new AtomicLong()));
+      waitUntil(() -> server.queryLong("SELECT count(*) FROM pg_locks WHERE NOT granted") == 1);
+      blocker.executeScript("SELECT pg_sleep(2); COMMIT");
+      assertThat(timing.join().queueSeconds()).isGreaterThan(2);
+      assertThat(timing.join().networkSeconds()).isLessThan(2);
+    }
+  }
+
   private static SourceTiming countRows(
       SnapshotLease lease, String sql, TableVersion table, AtomicLong rowCount) {
     return lease.execute(

@@ -238,6 +238,24 @@ class StandbyTest {
     assertThat(queryValue(gateway.gateway.openSnapshot("r", true), COUNT_SQL)).isEqualTo("10000");
   }
 
+  @Test
+  void standbyAtTheUrlIsReadOnlyWithinTheLagLimit() {
+    standby.queryLong("SELECT count(pg_wal_replay_pause())");
+    try (SnapshotLease lease = gateway.openSnapshot()) {
+      waitUntil(
+          () -> standby.queryLong("SELECT (pg_get_wal_replay_pause_state() = 'paused')::int") == 1);
+      primary.executeScript("postgres", "INSERT INTO t VALUES (0)");
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(12));
+      assertThat(getError(lease, COUNT_SQL).message()).contains("the limit is 10.0 s");
+    } finally {
+      standby.queryLong("SELECT count(pg_wal_replay_resume())");
+    }
+    waitUntil(() -> getLagSeconds() < 2);
+    try (SnapshotLease lease = gateway.openSnapshot()) {
+      assertThat(queryValue(lease, COUNT_SQL)).isEqualTo("10001");
+    }
+  }
+
   private ClusterConfig createReplicaConfig(int primaryPort) throws IOException {
     String sections =
         """

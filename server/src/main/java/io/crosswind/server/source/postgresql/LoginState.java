@@ -11,7 +11,7 @@ import io.crosswind.server.postgres.CommandResult;
  *     such on disk, nor under {@code old_snapshot_threshold}. See journal/bug-sources-1.md.
  * @param roleSettingsHash identifies the settings that the role gets at login
  */
-record LoginState(boolean canShareSnapshots, long roleSettingsHash) {
+record LoginState(boolean canShareSnapshots, long roleSettingsHash, boolean isInRecovery) {
   private static final String SQL =
       """
       SELECT NOT pg_is_in_recovery()
@@ -20,7 +20,8 @@ record LoginState(boolean canShareSnapshots, long roleSettingsHash) {
           SELECT ROW(setdatabase, setrole, setconfig) FROM pg_db_role_setting
           WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
             AND setrole IN (0, quote_ident(session_user)::regrole::oid)
-          ORDER BY setdatabase, setrole)::text, 0)\
+          ORDER BY setdatabase, setrole)::text, 0),
+        pg_is_in_recovery()\
       """;
 
   static Command createCommand() {
@@ -28,6 +29,9 @@ record LoginState(boolean canShareSnapshots, long roleSettingsHash) {
   }
 
   static LoginState parseResult(CommandResult result) {
-    return new LoginState(result.getFirstRow().getBoolean(0), result.getFirstRow().getLong(1));
+    return new LoginState(
+        result.getFirstRow().getBoolean(0),
+        result.getFirstRow().getLong(1),
+        result.getFirstRow().getBoolean(2));
   }
 }

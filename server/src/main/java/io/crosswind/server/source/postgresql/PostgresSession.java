@@ -63,6 +63,12 @@ final class PostgresSession implements ServerSession {
       FROM pg_is_in_recovery() AS r\
       """;
 
+  private static final String RECOVERY_PROGRESS_SQL =
+      """
+      SELECT (SELECT pg_last_wal_receive_lsn() - '0/0' FROM pg_stat_wal_receiver),
+        coalesce(date_part('epoch', clock_timestamp() - pg_last_xact_replay_timestamp()), 'Infinity')\
+      """;
+
   private final ServerConfig server;
   private final Connector connector;
   private final Fence fence;
@@ -203,17 +209,25 @@ final class PostgresSession implements ServerSession {
 
   @Override
   public LogPosition readLogPosition() {
-    CommandResult.Row row =
-        sessionToken
-            .await(monitorControl.submitCommand(Command.of(LOG_POSITION_SQL).withCaching()))
-            .getFirstRow();
+    CommandResult.Row row = readControlRow(LOG_POSITION_SQL);
     return new LogPosition(row.getString(0), row.getLong(1), row.getLong(2), row.getBoolean(3));
   }
 
   @Override
+  public boolean isInRecovery() {
+    return loginState.isInRecovery();
+  }
+
+  @Override
+  public RecoveryProgress readRecoveryProgress() {
+    CommandResult.Row row = readControlRow(RECOVERY_PROGRESS_SQL);
+    return new RecoveryProgress(
+        row.getNullableString(0) == null ? null : row.getLong(0), row.getDouble(1));
+  }
+
+  @Override
   public long readClockMillis() {
-    Command command = Command.of("SELECT floor(1000 * extract(epoch FROM clock_timestamp()))");
-    return sessionToken.await(monitorControl.submitCommand(command)).getFirstRow().getLong(0);
+    return readControlRow("SELECT floor(1000 * extract(epoch FROM clock_timestamp()))").getLong(0);
   }
 
   @Override
@@ -357,6 +371,12 @@ final class PostgresSession implements ServerSession {
     pipeline.addFirst(Command.of("RESET ROLE"));
     pipeline.add(Command.of(Connector.LOGIN_ROLE_SQL));
     cancellation.await(monitorControl.submitCommands(pipeline));
+  }
+
+  private CommandResult.Row readControlRow(String sql) {
+    return sessionToken
+        .await(monitorControl.submitCommand(Command.of(sql).withCaching()))
+        .getFirstRow();
   }
 
   private CompletableFuture<CommandResult> cancelStatement(Worker worker) {

@@ -166,6 +166,9 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
               Math.min(
                   worker.getAgeNanos() / 1e9,
                   worker.getTurnNanos() / 1e9 + session.getRoundTripSeconds());
+          if (worker.hasWaitedForLock()) {
+            executionSeconds = Math.max(0, executionSeconds - pipeline.getParseSeconds());
+          }
           double busySeconds =
               worker.estimateBusySeconds(
                   pipeline.getServerSeconds(), statement.expectedIdleSeconds());

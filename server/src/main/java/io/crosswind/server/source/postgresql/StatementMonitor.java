@@ -27,6 +27,8 @@ import java.util.concurrent.ConcurrentHashMap;
 final class StatementMonitor {
   private static final long MIN_AGE_NANOS = Duration.ofMillis(100).toNanos();
   private static final long MAX_ANSWER_DELAY_NANOS = Duration.ofMillis(300).toNanos();
+
+  /** A function that sets its own {@code lock_timeout} may wait longer for an advisory lock. */
   private static final String SAMPLE_SQL =
       """
       SELECT pid, wait_event IS NOT DISTINCT FROM 'ClientWrite',
@@ -34,7 +36,10 @@ final class StatementMonitor {
                      WHERE NOT granted AND locktype = 'relation'),
              wait_event_type IS NOT DISTINCT FROM 'IO' OR wait_event IS NOT DISTINCT FROM 'BufferIO',
              wait_event_type IS NOT DISTINCT FROM 'Lock' AND pid IN (SELECT pid FROM pg_locks
-               WHERE waitstart < clock_timestamp() - $2::interval)
+               WHERE waitstart < clock_timestamp() - $2::interval
+                 AND NOT (locktype = 'advisory' AND EXISTS (SELECT FROM pg_proc
+                   WHERE oid >= 16384 AND proconfig::text ~ '[{,"]lock_timeout='))),
+             wait_event_type IS NOT DISTINCT FROM 'Lock'
       FROM pg_stat_get_activity(NULL) WHERE pid = ANY ($1::int[]) AND state <> 'idle'
         AND wait_event IS DISTINCT FROM 'ClientRead'\
       """;
@@ -167,7 +172,7 @@ final class StatementMonitor {
   }
 
   private void applySample(WorkerLease lease, CommandResult.Row row) {
-    lease.recordSample(row.getBoolean(1), row.getBoolean(3));
+    lease.recordSample(row.getBoolean(1), row.getBoolean(3), row.getBoolean(5));
     if (row.getBoolean(2)) {
       abortCounter.increment();
       lease.abortStatement(

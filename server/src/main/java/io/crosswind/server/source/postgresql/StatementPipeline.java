@@ -42,14 +42,15 @@ final class StatementPipeline implements AutoCloseable {
 
   /** A portal is created once its parameters have arrived, so their upload is not counted. */
   private static final String DURATION_SQL =
-      "SELECT date_part('epoch', clock_timestamp() - creation_time) AS s FROM pg_cursors WHERE name = '%s'"
+      "SELECT date_part('epoch', clock_timestamp() - creation_time) AS s, extract(epoch FROM creation_time) AS t FROM pg_cursors WHERE name = '%s'"
           .formatted(PORTAL_NAME);
 
   /** A custom plan sees the arrays as constants, and can hash them and estimate from them. */
   private static final String SETTINGS_SQL =
       """
       SELECT count(set_config(name, value, true)) AS n,
-             set_config('plan_cache_mode', 'force_custom_plan', true) IS NULL AS p
+             set_config('plan_cache_mode', 'force_custom_plan', true) IS NULL AS p,
+             extract(epoch FROM clock_timestamp()) AS t
       FROM unnest($1::text[], $2::text[]) AS setting (name, value)\
       """;
 
@@ -65,6 +66,8 @@ final class StatementPipeline implements AutoCloseable {
   private boolean hasOutputFailed;
   private boolean hasSnapshot;
   private double serverSeconds;
+  private double settingsClockSeconds;
+  private double parseSeconds;
 
   /** {@code parameters} holds the encoded inputs of {@code statement}. */
   StatementPipeline(
@@ -154,6 +157,11 @@ final class StatementPipeline implements AutoCloseable {
     return serverSeconds;
   }
 
+  /** Returns the server's time before the statement began, in which it locked the named tables. */
+  double getParseSeconds() {
+    return parseSeconds;
+  }
+
   boolean hasReadForeignTable() {
     return tableCheck.hasReadForeignTable();
   }
@@ -204,7 +212,9 @@ final class StatementPipeline implements AutoCloseable {
                 SETTINGS_SQL,
                 ArrayLiterals.encodeStrings(settings.keySet()),
                 ArrayLiterals.encodeStrings(settings.values()))
-            .withCaching());
+            .withCaching()
+            .withResultListener(
+                result -> settingsClockSeconds = result.getFirstRow().getDouble(2)));
     Command select = createSelect(batchConsumer).withPortal(PORTAL_NAME);
     parameters.forEach(select::withParameter);
     statement
@@ -214,7 +224,10 @@ final class StatementPipeline implements AutoCloseable {
     commands.add(
         Command.of(DURATION_SQL)
             .withCaching()
-            .withResultListener(result -> serverSeconds = result.getFirstRow().getDouble(0)));
+            .withResultListener(result -> {
+              serverSeconds = result.getFirstRow().getDouble(0);
+              parseSeconds = Math.max(0, result.getFirstRow().getDouble(1) - settingsClockSeconds);
+            }));
     commands.addAll(tableCheck.createCommandsAfter());
     return commands;
   }

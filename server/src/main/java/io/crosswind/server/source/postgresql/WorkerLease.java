@@ -49,6 +49,7 @@ final class WorkerLease implements AutoCloseable {
   private int sampleCount;
   private int blockedSampleCount;
   private int storageSampleCount;
+  private boolean hasWaitedForLock;
 
   WorkerLease(
       Worker worker,
@@ -128,7 +129,13 @@ final class WorkerLease implements AutoCloseable {
     return receivedByteCount - previous;
   }
 
-  synchronized void recordSample(boolean isBlockedOnSocket, boolean isWaitingForStorage) {
+  synchronized boolean hasWaitedForLock() {
+    return hasWaitedForLock;
+  }
+
+  synchronized void recordSample(
+      boolean isBlockedOnSocket, boolean isWaitingForStorage, boolean isWaitingForLock) {
+    hasWaitedForLock |= isWaitingForLock;
     sampleCount++;
     blockedSampleCount += isBlockedOnSocket ? 1 : 0;
     storageSampleCount += isWaitingForStorage ? 1 : 0;
