@@ -6,8 +6,7 @@ An independent test of the SQL clients found it. They ignored the search path, h
 **Cause.** Any token that spelled the name put a CTE before the text.
 
 **Fix.** `SchemaOverlay` creates the mentioned tables, empty, in the analysis transaction. PostgreSQL resolves
-the names, and each reference becomes the constant rows. The OID still changes with each statement, so psql's
-`\d` and SQLAlchemy's reflection do not work on them.
+the names, and each reference becomes the constant rows.
 
 **Test.** `SessionEquivalenceTest#matchesPostgres`.
 

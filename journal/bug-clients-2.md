@@ -21,5 +21,5 @@ changed views, and a deadlock is retried.
 `ViewRecoveryTest#viewSurvivesUncommittedDropAndRestartWithoutQuorum`.
 
 **Cost.** Until the commit, each statement creates the changed views and their dependents again (not
-measured). Their OIDs therefore change, so psql's `\d` of an uncommitted view fails, and their whole rows have
+measured). Their whole rows have
 the type `record`. Where PostgreSQL makes the second writer wait, the second commit fails.

@@ -244,7 +244,14 @@ public final class SystemCatalog {
   Map<String, String> printConstants(Collection<String> nodeTexts) {
     Map<String, String> values = new HashMap<>();
     if (!nodeTexts.isEmpty()) {
-      Command print = Command.of(CONSTANTS_SQL, ArrayLiterals.encodeStrings(nodeTexts));
+      // An xml value is printed as text, because its output function rewrites the declaration.
+      Command print =
+          Command.of(
+              CONSTANTS_SQL,
+              ArrayLiterals.encodeStrings(
+                  nodeTexts.stream()
+                      .map(node -> node.replace(":consttype 142 ", ":consttype 25 "))
+                      .toList()));
       Iterator<String> keys = nodeTexts.iterator();
       ownerSession
           .apply(

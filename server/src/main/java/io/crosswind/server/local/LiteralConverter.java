@@ -94,10 +94,13 @@ final class LiteralConverter {
     return ClockLiterals.replaceTimes(row.getString(0), replacements);
   }
 
-  /** Returns true only if {@code text} is valid, and PostgreSQL would print it unchanged. */
+  /**
+   * Returns true only if {@code text} is valid, and PostgreSQL would print it unchanged. The output
+   * function of xml rewrites the declaration, so only its execution validates it.
+   */
   private static boolean isOutputForm(String text, String type) {
     return switch (type) {
-      case "text", "character varying", "bpchar" -> true;
+      case "text", "character varying", "bpchar", "xml" -> true;
       case "integer" -> INTEGER.matcher(text).matches();
       case "bigint" -> BIGINT.matcher(text).matches();
       case "uuid" -> UUID.matcher(text).matches();

@@ -57,8 +57,6 @@ public final class LocalDatabase implements AutoCloseable {
   private static final Duration MAX_LOCK_POLL_TIME = Duration.ofSeconds(10);
   private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(1);
 
-  private static final int MAX_DEADLOCK_RETRY_COUNT = 10;
-
   /**
    * Below the timeout of the analyses that wait for the views that a catalog query has replaced.
    */
@@ -105,6 +103,7 @@ public final class LocalDatabase implements AutoCloseable {
     final QueryAnalyzer analyzer;
     final SchemaInstaller installer;
     final ReaderRoles readerRoles;
+    final TransientOids transientOids = new TransientOids();
     volatile LogicalSchema schema;
     volatile AnalysisCache analyses;
 
@@ -364,8 +363,13 @@ public final class LocalDatabase implements AutoCloseable {
     try (ReaderRoles.Lease lease = leaseRole(grants.apply(user))) {
       Map<String, String> parameters = new HashMap<>(settings);
       parameters.put("role", lease.role);
+      Instance current = getInstance();
+      boolean hasSameViews = SchemaOverlay.listChangedViews(current.schema, context).isEmpty();
+      if (!hasSameViews || !tableDefinitions.isEmpty()) {
+        commands.add(current.transientOids.createRecordingCommand(current.schema));
+      }
       commands.addAll(LocalSettings.createReadOnlyPipeline(parameters, command));
-      return SchemaOverlay.listChangedViews(getInstance().schema, context).isEmpty()
+      return hasSameViews
           ? executeAndRollBack(commands, cancellation).getLast()
           : runAsUser(context, user, cancellation, pipeline -> pipeline.executePipeline(commands))
               .getLast();
@@ -377,6 +381,16 @@ public final class LocalDatabase implements AutoCloseable {
   public CommandResult executeDirect(
       Command command, Map<String, String> settings, String user, CancellationToken cancellation) {
     return executeDirect(command, settings, List.of(), QueryContext.EMPTY, user, cancellation);
+  }
+
+  /**
+   * Makes a catalog query follow the OIDs that earlier ones gave to temporary tables and
+   * uncommitted views.
+   */
+  public AnalyzedQuery replaceTransientOids(
+      AnalyzedQuery query, List<@Nullable String> parameterValues) {
+    return query.withRelation(
+        getInstance().transientOids.replaceOids(query.relation(), parameterValues));
   }
 
   /** Looking up the grants may install views, so it must precede this method's read lock. */
@@ -491,7 +505,8 @@ public final class LocalDatabase implements AutoCloseable {
   /** Runs {@code action} while the schema cannot change, and once more if its backend died. */
   private <T> T readSchema(Function<Instance, T> action) {
     Instance first = getInstance();
-    Supplier<T> attempt = () -> retryAfterDeadlock(() -> action.apply(requireNonNull(instance)));
+    Supplier<T> attempt =
+        () -> SchemaOverlay.retryAfterDeadlock(() -> action.apply(requireNonNull(instance)));
     try {
       return runLocked(schemaLock.readLock(), attempt);
     } catch (QueryException failure) {
@@ -503,20 +518,6 @@ public final class LocalDatabase implements AutoCloseable {
       first.server.awaitPossibleExit();
       getInstance();
       return runLocked(schemaLock.readLock(), attempt);
-    }
-  }
-
-  /** An overlay locks views in another order than a query that names several of them. */
-  private static <T> T retryAfterDeadlock(Supplier<T> analysis) {
-    for (int retryCount = 0; ; retryCount++) {
-      try {
-        return analysis.get();
-      } catch (QueryException failure) {
-        if (!failure.getError().sqlState().equals(SchemaOverlay.DEADLOCK_DETECTED)
-            || retryCount == MAX_DEADLOCK_RETRY_COUNT) {
-          throw failure;
-        }
-      }
     }
   }
 

@@ -120,12 +120,13 @@ final class SchemaInstaller {
   /** Also drops the dependent views. */
   private void dropRelation(String kind, TableName name) {
     String sql = "DROP %s IF EXISTS %s CASCADE".formatted(kind, SqlText.quoteTableName(name));
-    server.ownerPool.useConnection(
-        new CancellationToken(),
-        connection -> {
-          server.runCancellingBlockers(connection, () -> connection.execute(sql));
-          return true;
-        });
+    SchemaOverlay.retryAfterDeadlock(() ->
+        server.ownerPool.useConnection(
+            new CancellationToken(),
+            connection -> {
+              server.runCancellingBlockers(connection, () -> connection.execute(sql));
+              return true;
+            }));
   }
 
   /** Shows the sources' row counts as {@code reltuples}, which browsing tools read. */
@@ -195,14 +196,15 @@ final class SchemaInstaller {
 
   private void createOrReplaceView(ViewDefinition definition, LogicalSchema schema) {
     try {
-      server.analysisPool.useConnection(
-          new CancellationToken(),
-          connection -> {
-            server.runCancellingBlockers(
-                connection,
-                () -> commitView(new ViewEditor(connection, viewSettings), definition, schema));
-            return true;
-          });
+      SchemaOverlay.retryAfterDeadlock(() ->
+          server.analysisPool.useConnection(
+              new CancellationToken(),
+              connection -> {
+                server.runCancellingBlockers(
+                    connection,
+                    () -> commitView(new ViewEditor(connection, viewSettings), definition, schema));
+                return true;
+              }));
     } catch (UnavailableRelationException failure) {
       throw failure.toQueryException(_ -> true);
     }

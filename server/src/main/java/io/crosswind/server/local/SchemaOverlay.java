@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -36,7 +37,8 @@ import java.util.stream.Stream;
  * only in the open transaction of one connection, which the caller rolls back.
  */
 final class SchemaOverlay {
-  static final String DEADLOCK_DETECTED = "40P01";
+  private static final String DEADLOCK_DETECTED = "40P01";
+  private static final int MAX_DEADLOCK_RETRY_COUNT = 10;
 
   private static final String TEMPORARY_SCHEMA = "pg_temp";
   private static final long RECORD_OID = 2249;
@@ -84,6 +86,20 @@ final class SchemaOverlay {
       }
     }
     return names;
+  }
+
+  /** An overlay locks views in another order than a statement that names several of them. */
+  static <T> T retryAfterDeadlock(Supplier<T> action) {
+    for (int retryCount = 0; ; retryCount++) {
+      try {
+        return action.get();
+      } catch (QueryException failure) {
+        if (!failure.getError().sqlState().equals(DEADLOCK_DETECTED)
+            || retryCount == MAX_DEADLOCK_RETRY_COUNT) {
+          throw failure;
+        }
+      }
+    }
   }
 
   /** Drops the changed views with their dependents, and creates those that remain defined. */

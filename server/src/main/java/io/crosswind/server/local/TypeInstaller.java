@@ -83,8 +83,7 @@ final class TypeInstaller {
           UserType previous = installed.get(key);
           try {
             if (previous == null) {
-              server.executeScriptAsOwner(
-                  defineSchema(findName(object.name()).group(1)) + object.definition());
+              createObject(object);
             } else if (!previous.labels().equals(object.labels())) {
               server.executeScriptAsOwner(formatLabelChange(previous, object));
             }
@@ -95,6 +94,16 @@ final class TypeInstaller {
                 object.name(), findFailure(object.definition()).orElse(failure.getError()));
           }
         });
+  }
+
+  private void createObject(UserType object) {
+    server.executeScriptAsOwner(defineSchema(findName(object.name()).group(1)));
+    if (object.definition().startsWith("CREATE DOMAIN ")) {
+      // Its constraints are a source's text, so the protocol must limit it to one statement.
+      server.executeAsOwner(object.definition());
+    } else {
+      server.executeScriptAsOwner(object.definition());
+    }
   }
 
   /** Returns why a type or collation that {@code definition} uses could not be created. */

@@ -59,8 +59,16 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
     return new TableName(LogicalSchema.DEFAULT_SCHEMA, viewName);
   }
 
+  /** Returns the settings for parsing {@code view}, under which no temporary table hides a name. */
   SessionSettings getSettings(ViewDefinition view) {
-    return Objects.requireNonNullElse(view.settings(), defaultSettings);
+    SessionSettings settings = Objects.requireNonNullElse(view.settings(), defaultSettings);
+    return new SessionSettings(
+        settings.timeZone(),
+        settings.dateStyle(),
+        settings.intervalStyle(),
+        settings.extraFloatDigits(),
+        settings.byteaOutput(),
+        settings.searchPath().isBlank() ? "pg_temp" : settings.searchPath() + ", pg_temp");
   }
 
   /** Runs {@code statements} as the owner of the tables and views. */

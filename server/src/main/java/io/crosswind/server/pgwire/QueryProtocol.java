@@ -144,6 +144,7 @@ final class QueryProtocol {
       session.finishRequest();
       writer.writeEmptyMessage('I');
     }
+    session.checkSyntaxBeforeCommit(sql, statements);
     for (int index = 0; index < statements.size(); index++) {
       String commandTag =
           executeSimpleStatement(StatementParser.parseStatement(statements.get(index)), true);

@@ -21,6 +21,7 @@ import io.crosswind.server.local.PipelineExecutor;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryRequest;
 import java.nio.charset.StandardCharsets;
@@ -79,20 +80,21 @@ public final class LocalEvaluator {
       List<String> tableDefinitions,
       long maxMillis,
       CancellationToken cancellation) {
+    boolean readsCatalog = CatalogRewriter.mayReadCatalog(request.query());
+    AnalyzedQuery query =
+        readsCatalog
+            ? database.replaceTransientOids(request.query(), request.parameterValues())
+            : request.query();
     Spool spool = spoolFactory.createSpool(request.user());
     Command command =
-        Command.of(
-                request.query().printDirectSql(), request.parameterValues().toArray(String[]::new))
+        Command.of(query.printDirectSql(), request.parameterValues().toArray(String[]::new))
             .withParameterTypes(request.query().parameterTypeOids())
             .withOutput(batch -> {
               checkResultSize(spool.getByteCount(), MAX_RESULT_BYTE_COUNT);
               spool.append(batch);
             });
     Map<String, String> parameters = LocalSettings.toParameters(request.settings());
-    QueryContext context =
-        CatalogRewriter.mayReadCatalog(request.query())
-            ? request.origin().context()
-            : QueryContext.EMPTY;
+    QueryContext context = readsCatalog ? request.origin().context() : QueryContext.EMPTY;
     Thread.startVirtualThread(() -> {
       try {
         runInUserSlot(
@@ -296,6 +298,25 @@ public final class LocalEvaluator {
             context == null
                 ? database.runAndRollBack(token, action)
                 : database.runAsUser(context, user, token, action));
+  }
+
+  /**
+   * Throws the first syntax error of {@code sql}, which has several statements. Nothing is
+   * executed.
+   */
+  void checkSyntax(String sql, String user, CancellationToken cancellation) {
+    try {
+      runAndRollBack(
+          null,
+          user,
+          0,
+          cancellation,
+          pipeline -> pipeline.executePipeline(List.of(Command.describeStatement(sql))));
+    } catch (QueryException failure) {
+      if (!failure.getError().message().startsWith("cannot insert multiple commands")) {
+        throw failure;
+      }
+    }
   }
 
   /** {@code timeoutMillis} includes the wait for the slot. */

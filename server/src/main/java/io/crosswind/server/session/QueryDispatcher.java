@@ -176,7 +176,10 @@ public final class QueryDispatcher {
         ? new QueryRequest(
             request
                 .origin()
-                .withSkippedSources(UnreachablePartitions.findSources(query, clusterStatus.get())),
+                .withSkippedSources(
+                    UnreachablePartitions.findSources(query, clusterStatus.get()).stream()
+                        .filter(source -> !queryService.isSourceReachable(source))
+                        .toList()),
             query,
             parameterValues)
         : request;

@@ -195,6 +195,7 @@ final class RequestFactory {
       AnalyzedQuery query;
       try {
         query = analysis.get();
+        SearchPathCheck.checkSources(query, settings);
       } catch (QueryException failure) {
         String sqlState = failure.getError().sqlState();
         boolean mayDependOnViews =
@@ -208,7 +209,7 @@ final class RequestFactory {
         if (hasLatestSchema || !STALE_CATALOG_STATES.contains(sqlState)) {
           throw failure;
         }
-        queryService.refreshSchema(sql);
+        queryService.refreshSchema(sql + " " + settings.searchPath());
         hasLatestSchema = true;
         continue;
       }
@@ -292,7 +293,7 @@ final class RequestFactory {
     return new QueryRequest(
         request.origin(),
         UnreachablePartitions.removePartitions(
-            rewritten.query(), request.origin().skippedSources()),
+            rewritten.query(), request.origin().skippedSources(), views::isBarrierView),
         rewritten.parameterValues());
   }
 

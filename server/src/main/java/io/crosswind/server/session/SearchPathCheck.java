@@ -1,6 +1,5 @@
 package io.crosswind.server.session;
 
-import com.google.common.base.Splitter;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
@@ -10,7 +9,6 @@ import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.NamedRelation;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 
@@ -30,11 +28,7 @@ final class SearchPathCheck {
       return;
     }
     List<String> schemas =
-        Splitter.on(',')
-            .trimResults()
-            .splitToStream(settings.searchPath())
-            .map(name ->
-                name.startsWith("\"") ? name.replace("\"", "") : name.toLowerCase(Locale.ROOT))
+        SessionParameters.parseSearchPath(settings.searchPath()).stream()
             .dropWhile(name -> !sources.containsKey(name) || sources.get(name).isImported())
             .toList();
     for (NamedRelation relation : query.relations()) {

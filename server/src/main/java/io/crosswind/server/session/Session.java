@@ -112,6 +112,20 @@ public final class Session implements AutoCloseable {
     transaction.commitImplicitTransaction();
   }
 
+  /**
+   * As in PostgreSQL, a syntax error in {@code sql} prevents a COMMIT among its earlier {@code
+   * statements}.
+   */
+  public void checkSyntaxBeforeCommit(String sql, List<SqlFragment> statements) {
+    if (statements.reversed().stream()
+        .skip(1)
+        .anyMatch(text -> new TokenCursor(text).acceptAnyToken("commit", "end"))) {
+      dispatcher
+          .getEvaluator()
+          .checkSyntax(sql.replaceFirst("^\uFEFF", " "), client.userName(), request);
+    }
+  }
+
   public void abortStatement() {
     transaction.abortStatement();
   }

@@ -1,14 +1,17 @@
 package io.crosswind.server.session;
 
+import io.crosswind.planner.rules.Barriers;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.NamedRelation;
 import io.crosswind.server.telemetry.ClusterStatus;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -40,14 +43,19 @@ final class UnreachablePartitions {
         .toList();
   }
 
-  static AnalyzedQuery removePartitions(AnalyzedQuery query, List<String> sources) {
+  static AnalyzedQuery removePartitions(
+      AnalyzedQuery query, List<String> sources, Predicate<NamedRelation> isBarrierView) {
     if (sources.isEmpty()) {
       return query;
     }
     Catalog catalog = query.catalog();
     Map<TableName, LogicalTable> tables = new LinkedHashMap<>(catalog.tables());
-    query
-        .tables()
+    // Without its partitions, such a table could make a granted view yield the rows that it hides.
+    Set<TableName> hidingTables = Barriers.listNonMonotonicTables(query.relation());
+    query.tables().stream()
+        .filter(name ->
+            !hidingTables.contains(name)
+                || !isInsideBarrierView(name, query.relations(), isBarrierView))
         .forEach(
             name -> tables.computeIfPresent(name, (_, table) -> removePartitions(table, sources)));
     return query.withCatalog(catalog.withTables(tables));
@@ -67,5 +75,14 @@ final class UnreachablePartitions {
             table.partitionColumn(),
             partitions,
             table.copies());
+  }
+
+  private static boolean isInsideBarrierView(
+      TableName table, List<NamedRelation> relations, Predicate<NamedRelation> isBarrierView) {
+    return relations.stream()
+        .anyMatch(each ->
+            isBarrierView.test(each)
+                ? each.dependsOn(table)
+                : isInsideBarrierView(table, each.inputs(), isBarrierView));
   }
 }

@@ -232,13 +232,16 @@ public final class ViewCatalog {
         .collect(ImmutableSet.toImmutableSet());
   }
 
+  boolean isBarrierView(NamedRelation relation) {
+    String sql = relation.viewSql();
+    return sql != null && sql.equals(barriers.definitions().get(relation.name().name()));
+  }
+
   private Optional<TableName> findDeniedTable(User user, NamedRelation relation) {
-    String viewSql = relation.viewSql();
-    if (viewSql == null) {
+    if (relation.view() == null) {
       return Optional.of(relation.name()).filter(table -> !user.canReadTable(table));
     }
-    if (user.hasGrantOnView(relation.name())
-        && viewSql.equals(barriers.definitions().get(relation.name().name()))) {
+    if (user.hasGrantOnView(relation.name()) && isBarrierView(relation)) {
       return Optional.empty();
     }
     return relation.inputs().stream()

@@ -163,4 +163,19 @@ class QueryAnalysisTest {
                 database, "SELECT 1 FROM pg_stat_activity WHERE query ~* 'select'", "ann"))
         .isEmpty();
   }
+
+  @Test
+  void runsNoFurtherStatementInConstraintOfDomain(@TempDir Path otherDirectory) {
+    var domain =
+        new UserType(
+            "public.checked",
+            "CREATE DOMAIN public.checked AS int CHECK (true); CREATE ROLE injected",
+            Map.of());
+    try (LocalDatabase other = LocalFixtures.startDatabase(otherDirectory)) {
+      other.installCatalog(LocalFixtures.createCatalog(List.of(domain)), Map.of());
+
+      assertThat(executeDirect(other, "SELECT 1 FROM pg_roles WHERE rolname = 'injected'", "ann"))
+          .isEmpty();
+    }
+  }
 }

@@ -116,6 +116,12 @@ public final class TestCluster implements AutoCloseable {
     return new TestCluster(1, false, "", configChange);
   }
 
+  /** Like {@link #startWithConfig}, with TLS and the users of {@link #getSecured}. */
+  public static TestCluster startSecuredWithConfig(UnaryOperator<String> configChange)
+      throws IOException {
+    return new TestCluster(1, true, "", configChange);
+  }
+
   /** Starts one node for one test, with the given {@code memory_mb}. */
   static TestCluster startWithMemory(int memoryMb) throws IOException {
     return new TestCluster(1, false, ", memory_mb: " + memoryMb, UnaryOperator.identity());

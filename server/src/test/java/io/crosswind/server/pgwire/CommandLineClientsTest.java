@@ -57,6 +57,21 @@ class CommandLineClientsTest {
   }
 
   @Test
+  void describesTemporaryTableAndUncommittedView() {
+    String script =
+        """
+        BEGIN;
+        CREATE TEMP TABLE upload (code varchar(7) PRIMARY KEY);
+        CREATE VIEW draft AS SELECT amount AS draft_amount FROM orders;
+        \\d upload
+        \\d+ draft
+        """;
+
+    assertThat(TestCluster.runProcess(createClient("analyst", findPsql(), "-X"), script))
+        .contains("character varying(7)", "upload_pkey", "amount AS draft_amount");
+  }
+
+  @Test
   void cancelsPsqlQueryOnInterrupt() throws Exception {
     Process psql = createClient("analyst", findPsql(), "-X", "-c", "TABLE sales.slow_rows").start();
     TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 1);

@@ -7,6 +7,7 @@ import com.google.common.io.Resources;
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.postgresql.PGConnection;
 
 /**
  * Runs the sessions of session-cases.sql on a node and on one PostgreSQL. A statement must succeed,
@@ -125,6 +127,52 @@ class SessionEquivalenceTest {
 
       assertThat(describeOutcome(node, "TABLE by_name")).isEqualTo("[3]");
       assertThat(describeOutcome(node, "TABLE by_position")).contains("is unavailable");
+    }
+  }
+
+  @Test
+  void omitsGeneratedColumnsFromCopyOfTable() throws Exception {
+    String definition =
+        " (net int, gross int GENERATED ALWAYS AS (net * 2) STORED, note text DEFAULT 'x'); INSERT INTO lines VALUES (1)";
+    executeAtSource("CREATE TABLE lines" + definition);
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(node, "CREATE TEMP TABLE lines" + definition);
+      var csv = new StringWriter();
+      for (String source : List.of("crm.lines", "lines", "(TABLE crm.lines)")) {
+        node.unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyOut("COPY " + source + " TO STDOUT CSV", csv);
+      }
+
+      assertThat(csv).hasToString("1,x\n1,x\n1,2,x\n");
+    }
+  }
+
+  @Test
+  void keepsMeaningOfClockAndXmlParameters() throws SQLException {
+    String document = "<?xml version=\"1.0\" encoding=\"UTF-8\"?><a/>";
+    try (Connection node = cluster.connect(0, "ana", "stringtype=unspecified");
+        var select =
+            node.prepareStatement(
+                "SELECT ?::tstzrange @> now(), ?::xml::text, count(*) FROM staff")) {
+      select.setString(1, "[now,now]");
+      select.setString(2, document);
+
+      assertThat(TestCluster.readRows(select.executeQuery()))
+          .containsExactly("t|" + document + "|3");
+    }
+  }
+
+  @Test
+  void printsNoRoleOfSource() throws SQLException {
+    long oid = cluster.getSource().queryLong("SELECT 'reader'::regrole::oid");
+    try (Connection node = cluster.connect(0, "ana")) {
+      assertThat(
+              describeOutcome(
+                  node,
+                  "SELECT FROM customers WHERE ROW(makeaclitem((id + %d)::oid, 10, 'SELECT', false))::text LIKE '(reader=%%'"
+                      .formatted(oid - 1)))
+          .isEqualTo("[]");
     }
   }
 

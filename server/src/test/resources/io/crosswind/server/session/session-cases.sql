@@ -219,3 +219,19 @@ FETCH 2 batch
 SET TimeZone = 'Asia/Tokyo'
 SELECT tstzrange '[now,now]' @> now(), ('{now}'::timestamp[])[1] = localtimestamp, count(*) FROM staff
 SELECT tstzrange '[now,now]' @> now(), ('{now}'::time[])[1] = localtime
+
+-- An XML constant keeps its declaration.
+SELECT '<?xml version="1.0" encoding="UTF-8"?><a/>'::xml::text, '<?xml version="1.0" encoding="UTF-8"?><a/>'::xml, count(*) FROM staff
+
+-- A syntax error prevents the whole message, including an earlier COMMIT.
+CREATE VIEW spared AS SELECT 1
+DROP VIEW spared; COMMIT; SELECT 1 + -- 42601
+TABLE spared
+BEGIN; DROP VIEW spared; COMMIT; SET TimeZone = 'UTC'
+TABLE spared -- 42P01
+
+-- A temporary table does not affect the names in an uncommitted view.
+BEGIN
+CREATE VIEW dated AS SELECT date '2026-01-01' AS day
+CREATE TEMP TABLE date AS SELECT 1 AS a
+SELECT * FROM dated, date
