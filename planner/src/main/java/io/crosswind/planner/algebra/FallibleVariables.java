@@ -1,5 +1,7 @@
 package io.crosswind.planner.algebra;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.CommonTableScan;
 import io.crosswind.planner.algebra.Relation.Project;
@@ -75,9 +77,8 @@ public final class FallibleVariables {
       case Values values -> values.rows().forEach(row -> addColumns(values, row));
       case SetOperation operation ->
           operation.inputs().forEach(input -> addColumns(operation, input.columns()));
-      case CommonTableScan scan
-          when definitions.get(scan.tableId()) instanceof Relation definition ->
-          addColumns(scan, definition.columns());
+      case CommonTableScan scan when definitions.containsKey(scan.tableId()) ->
+          addColumns(scan, requireNonNull(definitions.get(scan.tableId())).columns());
       default -> {}
     }
   }

@@ -12,6 +12,7 @@ import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.dataflow.ColumnLayouts.BoundFragment;
 import io.crosswind.planner.dialect.Dialect;
 import io.crosswind.planner.dialect.PostgresDialect;
+import io.crosswind.planner.plan.GuardCondition;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.PageReads;
@@ -186,7 +187,8 @@ public final class PlanEmitter {
                 : new Operation.LocalSql(
                     PostgresDialect.printLocalSql(relation) + formatSalt(fragment, relation),
                     bound.feeds().stream()
-                        .anyMatch(feed -> feed.producer().getProperties().isOrdered()));
+                        .anyMatch(feed -> feed.producer().getProperties().isOrdered()),
+                    GuardCondition.listGuardIds(relation));
       }
     }
     return _ -> operation;

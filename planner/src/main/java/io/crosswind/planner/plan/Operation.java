@@ -1,13 +1,31 @@
 package io.crosswind.planner.plan;
 
 import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What a stage computes. */
 public sealed interface Operation {
+  /**
+   * Returns the ID of the guard that has failed if a stage with this operation ends with {@code
+   * error}.
+   */
+  default Optional<Long> findFailedGuard(QueryError error) {
+    if (!error.sqlState().equals(Guard.SQL_STATE)) {
+      return Optional.empty();
+    }
+    return switch (this) {
+      case Guard guard -> Optional.of(guard.id());
+      case LocalSql local ->
+          local.guardIds().stream().filter(id -> error.message().equals(id.toString())).findFirst();
+      default -> Optional.empty();
+    };
+  }
+
   /**
    * A SELECT at a source server, under {@code search_path = pg_catalog}. Each column of each input,
    * in order, is one parameter from {@code $1} on: a one-dimensional array literal that the SQL
@@ -120,10 +138,11 @@ public sealed interface Operation {
    * {@code c0}, {@code c1} and so on; the SQL must follow the placeholder with an alias.
    *
    * @param hasOrderedInput whether the SQL may rely on the row order of an input
+   * @param guardIds the IDs of its {@link GuardCondition}s
    */
-  record LocalSql(String sql, boolean hasOrderedInput) implements Operation {
+  record LocalSql(String sql, boolean hasOrderedInput, List<Long> guardIds) implements Operation {
     public LocalSql(String sql) {
-      this(sql, false);
+      this(sql, false, List.of());
     }
 
     /** Returns the placeholder of an input. It contains NUL, which no SQL text can contain. */
