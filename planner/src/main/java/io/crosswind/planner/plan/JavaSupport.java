@@ -9,6 +9,7 @@ import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.SortKey;
+import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.WindowCall;
 import io.crosswind.planner.algebra.WindowFrame;
 import io.crosswind.planner.schema.DatabaseLocale;
@@ -100,7 +101,7 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
     return switch (scalar) {
       case Scalar.Variable _ -> true;
       case Scalar.Constant(var text, var type) ->
-          text == null || (VectorType.of(type).isPrintable(settings) && canRead(scalar));
+          text == null || (hasCanonicalOutput(type) && canRead(scalar));
       case Scalar.Template template ->
           JavaTemplates.lowerTemplate(template).filter(this::canEvaluate).isPresent();
       case Scalar.Call call ->
@@ -154,6 +155,24 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
           operation.operator() == Relation.SetOperator.UNION_ALL || canHashAll(operation.columns());
       default -> false;
     };
+  }
+
+  /**
+   * The text of a constant is in UTC and the default styles, and Java can only copy that of an
+   * opaque one.
+   */
+  private boolean hasCanonicalOutput(ValueType type) {
+    if (VectorType.of(type) != VectorType.OPAQUE) {
+      return VectorType.of(type).isPrintable(settings);
+    }
+    boolean isUserDefined = Types.isUserDefined(type);
+    String name = type.name();
+    return (isUserDefined || !name.startsWith("reg"))
+        && (VectorType.TIMESTAMPTZ.isPrintable(settings)
+            || !(isUserDefined || name.startsWith("tstz") || name.startsWith("timestamp")))
+        && (VectorType.INTERVAL.isPrintable(settings)
+            || !(isUserDefined || name.startsWith("interval")))
+        && (settings.byteaOutput().equals("hex") || !(isUserDefined || name.startsWith("bytea")));
   }
 
   /** Like {@link #canEvaluate}, for an operand whose text never reaches the result. */

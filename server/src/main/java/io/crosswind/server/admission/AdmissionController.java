@@ -14,6 +14,7 @@ import io.crosswind.server.telemetry.Telemetry;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -27,6 +28,7 @@ public final class AdmissionController {
 
   private final Telemetry telemetry;
   private final LongSupplier nanoClock;
+  private final Function<String, SiteStalls> stallsByNode;
   private final Supplier<LimitsConfig> limits;
   private final UserLedger ledger = new UserLedger();
   private final Map<Object, DelayController> controllers = new ConcurrentHashMap<>();
@@ -34,10 +36,22 @@ public final class AdmissionController {
   private final CoordinatorQueue coordinator;
 
   public AdmissionController(Telemetry telemetry, Supplier<LimitsConfig> limits) {
-    this(telemetry, limits, System::nanoTime);
+    this(telemetry, limits, _ -> SiteStalls.NONE);
   }
 
-  AdmissionController(Telemetry telemetry, Supplier<LimitsConfig> limits, LongSupplier nanoClock) {
+  public AdmissionController(
+      Telemetry telemetry,
+      Supplier<LimitsConfig> limits,
+      Function<String, SiteStalls> stallsByNode) {
+    this(telemetry, limits, stallsByNode, System::nanoTime);
+  }
+
+  AdmissionController(
+      Telemetry telemetry,
+      Supplier<LimitsConfig> limits,
+      Function<String, SiteStalls> stallsByNode,
+      LongSupplier nanoClock) {
+    this.stallsByNode = stallsByNode;
     this.nanoClock = nanoClock;
     this.telemetry = telemetry;
     this.limits = limits;
@@ -56,7 +70,8 @@ public final class AdmissionController {
   public Reservation admitQuery(String user, Plan plan) {
     double maxQueueSeconds = getMaxQueueSeconds();
     var predictor =
-        new WaitPredictor(telemetry.getCostModel(), telemetry, ledger, user, maxQueueSeconds);
+        new WaitPredictor(
+            telemetry.getCostModel(), telemetry, stallsByNode, ledger, user, maxQueueSeconds);
     for (WaitPredictor.Wait wait : predictor.listWaits(plan)) {
       DelayController controller = getController(wait.resource());
       boolean wasOverloaded = controller.isOverloaded();

@@ -14,7 +14,7 @@ import java.util.Map;
 /**
  * The work that a plan needs from one resource, until the stage {@code stageId} has ended.
  *
- * @param amount idle seconds at a site, or bytes of text on a link
+ * @param amount idle seconds at a site or of transfers, or bytes of text on a link
  */
 record Demand(long stageId, Resource resource, double amount) {
   /** The stage ID of the result's transfer, which ends with the query. */
@@ -22,6 +22,9 @@ record Demand(long stageId, Resource resource, double amount) {
 
   /** Smaller transfers overtake the queue of a link. */
   private static final double MIN_QUEUED_BYTE_COUNT = 30_000;
+
+  /** At each end of a transfer. No stage's work includes it. See journal/bug-K18.md. */
+  private static final double TRANSFER_CPU_SECONDS_PER_BYTE = 15e-9;
 
   static List<Demand> listDemands(Plan plan, CostModel model) {
     Map<Long, Stage> stages = new HashMap<>();
@@ -36,6 +39,7 @@ record Demand(long stageId, Resource resource, double amount) {
       for (Input input : stage.inputs()) {
         addTransfers(demands, stages, input, stage.id(), stage.site().node());
       }
+      addTransferCpu(demands, stages, stage);
     }
     addTransfers(demands, stages, plan.result(), RESULT_ID, model.getCoordinatorNode());
     return demands;
@@ -45,14 +49,36 @@ record Demand(long stageId, Resource resource, double amount) {
       List<Demand> demands, Map<Long, Stage> stages, Input input, long consumerId, String toNode) {
     for (long producerId : input.producerIds()) {
       Stage producer = requireNonNull(stages.get(producerId));
-      double byteCount =
-          producer.work().expected().byteCount()
-              * input.projection().estimateByteFraction(producer.columnCount());
+      double byteCount = estimateByteCount(producer, input);
       if (byteCount >= MIN_QUEUED_BYTE_COUNT && !producer.site().node().equals(toNode)) {
         demands.add(
             new Demand(
                 consumerId, new Resource.LinkResource(producer.site().node(), toNode), byteCount));
       }
     }
+  }
+
+  private static void addTransferCpu(
+      List<Demand> demands, Map<Long, Stage> stages, Stage consumer) {
+    Map<String, Double> secondsByNode = new HashMap<>();
+    for (Input input : consumer.inputs()) {
+      for (long producerId : input.producerIds()) {
+        Stage producer = requireNonNull(stages.get(producerId));
+        double byteCount = estimateByteCount(producer, input);
+        if (byteCount >= MIN_QUEUED_BYTE_COUNT) {
+          for (Stage end : List.of(producer, consumer)) {
+            secondsByNode.merge(
+                end.site().node(), byteCount * TRANSFER_CPU_SECONDS_PER_BYTE, Double::sum);
+          }
+        }
+      }
+    }
+    secondsByNode.forEach((node, seconds) ->
+        demands.add(new Demand(consumer.id(), new Resource.TransferResource(node), seconds)));
+  }
+
+  private static double estimateByteCount(Stage producer, Input input) {
+    return producer.work().expected().byteCount()
+        * input.projection().estimateByteFraction(producer.columnCount());
   }
 }

@@ -15,6 +15,14 @@ sealed interface Resource {
     }
   }
 
+  /** The CPU time in which a node reads, encodes, decodes and spools the rows of transfers. */
+  record TransferResource(String node) implements Resource {
+    @Override
+    public String formatName() {
+      return "node \"%s\"".formatted(node);
+    }
+  }
+
   record LinkResource(String fromNode, String toNode) implements Resource {
     @Override
     public String formatName() {

@@ -6,6 +6,7 @@ import io.crosswind.planner.cost.ClusterState;
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.cost.Route;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
@@ -15,12 +16,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Predicts how long one user's new query would wait behind other queries at each resource. */
 record WaitPredictor(
     ClusterCostModel model,
     Telemetry telemetry,
+    Function<String, SiteStalls> stallsByNode,
     UserLedger ledger,
     String user,
     double maxQueueSeconds) {
@@ -29,6 +32,19 @@ record WaitPredictor(
    * then shares its site is a slower execution, which the estimate covers, and not a wait.
    */
   private static final double START_FRACTION = 0.2;
+
+  /** A query whose stages produce more than this overtakes others neither at nodes nor on links. */
+  private static final double MIN_LARGE_BYTE_COUNT = 4e6;
+
+  /** A large query waits for up to this much of each earlier stage, and runs beside the rest. */
+  private static final double MAX_TURN_SECONDS = 0.5;
+
+  private static final double MIN_BUSY_SLOWDOWN = 2;
+
+  /**
+   * Statements that have far exceeded their estimates are expected to run this many times longer.
+   */
+  private static final double STALL_WAIT_FACTOR = 5;
 
   record Wait(Resource resource, double seconds) {}
 
@@ -41,13 +57,69 @@ record WaitPredictor(
     for (Demand demand : Demand.listDemands(plan, model)) {
       amounts.merge(demand.resource(), demand.amount(), Math::max);
     }
-    return Stream.concat(
-            amounts.entrySet().stream()
-                .map(entry ->
-                    new Wait(entry.getKey(), predictWait(entry.getKey(), entry.getValue()))),
-            plan.stages().stream().map(this::predictScanWait).filter(wait -> wait.seconds() > 0))
-        .sorted(Comparator.comparingDouble(Wait::seconds).reversed())
-        .toList();
+    boolean isLarge =
+        plan.stages().stream().mapToDouble(stage -> stage.work().expected().byteCount()).sum()
+            >= MIN_LARGE_BYTE_COUNT;
+    List<Wait> waits = new ArrayList<>();
+    amounts.forEach(
+        (resource, amount) -> waits.add(new Wait(resource, predictWait(resource, amount, false))));
+    plan.stages().stream()
+        .flatMap(stage -> Stream.of(predictScanWait(stage), predictStallWait(stage, isLarge)))
+        .filter(wait -> wait.seconds() > 0)
+        .forEach(waits::add);
+    if (isLarge) {
+      waits.add(predictLargeQueryWait(plan, amounts));
+    }
+    return waits.stream().sorted(Comparator.comparingDouble(Wait::seconds).reversed()).toList();
+  }
+
+  /**
+   * A large query waits for the whole backlog of its sources, and then for that of the nodes which
+   * its rows pass through. The sum is attributed to the site with the longer wait.
+   */
+  private Wait predictLargeQueryWait(Plan plan, Map<Resource, Double> amounts) {
+    var coordinator = new Resource.SiteResource(new Site.Node(model.getCoordinatorNode(), 0));
+    var serverWait = new Wait(coordinator, 0);
+    Wait nodeWait = chooseLongerWait(serverWait, coordinator.site(), amounts);
+    for (Site site :
+        plan.stages().stream().map(stage -> stage.site().withGeneration(0)).distinct().toList()) {
+      nodeWait = chooseLongerWait(nodeWait, new Site.Node(site.node(), 0), amounts);
+      if (site instanceof Site.Server) {
+        serverWait = chooseLongerWait(serverWait, site, amounts);
+      }
+    }
+    return new Wait(
+        (serverWait.seconds() > nodeWait.seconds() ? serverWait : nodeWait).resource(),
+        serverWait.seconds() + nodeWait.seconds());
+  }
+
+  private Wait predictStallWait(Stage stage, boolean isLarge) {
+    SiteStalls stalls = stallsByNode.apply(stage.site().node());
+    double stallSeconds;
+    if (stage.site() instanceof Site.Server server) {
+      stallSeconds =
+          model.listServers(server.source()).stream()
+              .mapToDouble(copy ->
+                  stallsByNode
+                      .apply(copy.node())
+                      .secondsByServer()
+                      .getOrDefault(copy.server(), 0.0))
+              .min()
+              .orElse(0);
+    } else if (stage.operation() instanceof Operation.LocalSql) {
+      stallSeconds = stalls.postgresSeconds();
+    } else {
+      stallSeconds = isLarge ? stalls.javaSeconds() : 0;
+    }
+    return new Wait(
+        new Resource.SiteResource(stage.site().withGeneration(0)),
+        STALL_WAIT_FACTOR * stallSeconds);
+  }
+
+  private Wait chooseLongerWait(Wait wait, Site site, Map<Resource, Double> amounts) {
+    var resource = new Resource.SiteResource(site);
+    double seconds = predictWait(resource, amounts.getOrDefault(resource, 0.0), true);
+    return seconds > wait.seconds() ? new Wait(resource, seconds) : wait;
   }
 
   /**
@@ -72,16 +144,19 @@ record WaitPredictor(
             * Math.min(1, turnCount / Math.max(1, load.storage().disk().scans().running().size())));
   }
 
-  private double predictWait(Resource resource, double amount) {
+  private double predictWait(Resource resource, double amount, boolean isLarge) {
     return switch (resource) {
       // A queued statement moves to the copy that would start it first.
       case Resource.SiteResource(Site.Server server) ->
           model.listServers(server.source()).stream()
-              .mapToDouble(copy -> predictSiteWait(new Resource.SiteResource(copy), copy, amount))
+              .mapToDouble(
+                  copy -> predictSiteWait(new Resource.SiteResource(copy), copy, amount, isLarge))
               .min()
-              .orElseGet(() -> predictSiteWait(resource, server, amount));
-      case Resource.SiteResource(Site site) -> predictSiteWait(resource, site, amount);
+              .orElseGet(() -> predictSiteWait(resource, server, amount, isLarge));
+      case Resource.SiteResource(Site site) -> predictSiteWait(resource, site, amount, isLarge);
       case Resource.LinkResource link -> predictLinkWait(link, amount);
+      // Small queries overtake transfers, and a large one counts them in the node's backlog.
+      case Resource.TransferResource _ -> 0;
     };
   }
 
@@ -89,9 +164,14 @@ record WaitPredictor(
    * A gateway serves users in turn, so a user waits for no more than the user's own backlog, slowed
    * by the number of users. Other coordinators are assumed to have as many users as this one.
    */
-  private double predictSiteWait(Resource resource, Site site, double idleSeconds) {
+  private double predictSiteWait(
+      Resource resource, Site site, double idleSeconds, boolean isLarge) {
     LoadState load = model.getLoad(site);
-    double waitSeconds = computeWait(load, idleSeconds);
+    if (isLarge && site instanceof Site.Node) {
+      load = addTransferBacklog(load, site.node());
+    }
+    double waitSeconds =
+        computeWait(load, isLarge ? Math.max(idleSeconds, MAX_TURN_SECONDS) : idleSeconds);
     if (waitSeconds <= DelayController.OVERLOAD_WAIT_FRACTION * maxQueueSeconds
         || !(site instanceof Site.Server server)) {
       return waitSeconds;
@@ -99,12 +179,37 @@ record WaitPredictor(
     UserLedger.Usage usage = ledger.getUsage(user, resource, 1);
     double userCount = (usage.otherUserCount() + 1.0) * model.listNodes().size();
     List<Backlog.Group> competitors = new ArrayList<>();
-    competitors.add(new Backlog.Group(userCount - 1, idleSeconds));
+    double meanSeconds = load.backlog().sumIdleSeconds() / load.backlog().countStages();
+    double turnSeconds =
+        isLarge ? Math.max(idleSeconds, Math.min(meanSeconds, MAX_TURN_SECONDS)) : idleSeconds;
+    competitors.add(new Backlog.Group(userCount - 1, turnSeconds));
     for (Backlog.Group group : usage.ownBacklog().groups()) {
       competitors.add(new Backlog.Group(group.stageCount() * userCount, group.idleSeconds()));
     }
     Backlog backlog = new Backlog(competitors).scaleStageCounts(telemetry.getBacklogFactor(server));
-    return Math.min(waitSeconds, computeWait(load.withBacklog(backlog), idleSeconds));
+    return Math.min(waitSeconds, computeWait(load.withBacklog(backlog), turnSeconds));
+  }
+
+  /**
+   * While the cores are idle, transfers wait for sources or links. Only this coordinator's are
+   * known, so they are scaled by its share of the nodes' stages.
+   */
+  private LoadState addTransferBacklog(LoadState load, String node) {
+    if (!telemetry.isCpuSaturated() && load.computeSlowdown(1) < MIN_BUSY_SLOWDOWN) {
+      return load;
+    }
+    double totalCount = 0;
+    double ownCount = 0;
+    for (String name : model.listNodes()) {
+      var site = new Site.Node(name, 0);
+      totalCount += model.getLoad(site).backlog().countStages();
+      ownCount +=
+          ledger.getUsage(user, new Resource.SiteResource(site), 1).totalBacklog().countStages();
+    }
+    double factor = Math.clamp(totalCount / Math.max(1, ownCount), 1, model.listNodes().size());
+    Backlog transfers =
+        ledger.getUsage(user, new Resource.TransferResource(node), 1).totalBacklog();
+    return load.withBacklog(load.backlog().addBacklog(transfers.scaleStageCounts(factor)));
   }
 
   /** The sender reports only its send window; the rest of the backlog is this coordinator's own. */

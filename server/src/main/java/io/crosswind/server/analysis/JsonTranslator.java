@@ -100,9 +100,13 @@ record JsonTranslator(TreeTranslator translator, Scope scope) {
       }
       String name = FUNCTIONS.get(column.getInt("op"));
       sql.addText(" " + types.get(index).name());
-      sql.addText(
-          name.equals("JSON_EXISTS") ? " EXISTS" : name.equals("JSON_QUERY") ? " FORMAT JSON" : "");
+      // Only strings may have FORMAT JSON. A wrapper clause also makes a column a JSON_QUERY.
+      boolean isQuery = name.equals("JSON_QUERY");
+      boolean hasFormat =
+          isQuery && (Types.isString(types.get(index)) || types.get(index).name().equals("bytea"));
+      sql.addText(name.equals("JSON_EXISTS") ? " EXISTS" : hasFormat ? " FORMAT JSON" : "");
       sql.addText(" PATH " + formatPath(column.getNode("path_spec")));
+      sql.addText(isQuery && !hasFormat && column.getInt("wrapper") == 0 ? " WITHOUT WRAPPER" : "");
       addOptions(sql, column);
     }
     for (TreeNode nested : listPathScans(plan.findNode("child"))) {

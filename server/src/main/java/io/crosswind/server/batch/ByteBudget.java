@@ -50,6 +50,11 @@ public final class ByteBudget {
     }
   }
 
+  /** Returns the budget of which this one is a share, or else this one. */
+  ByteBudget getRoot() {
+    return parent == null ? this : parent.getRoot();
+  }
+
   /** The limit of a share falls while other shares hold the bytes. */
   public long getMaxByteCount() {
     return parent == null

@@ -82,12 +82,17 @@ final class SpillFile implements AutoCloseable {
     throwIfClosed();
     // A file leaves as much free as it holds, so that a runaway query fails before its neighbors
     // do.
-    long freeByteCount = diskBudget.getMaxByteCount() - diskBudget.getUsedByteCount();
+    ByteBudget nodeBudget = diskBudget.getRoot();
+    long freeByteCount = nodeBudget.getMaxByteCount() - nodeBudget.getUsedByteCount();
     if (size > freeByteCount || !diskBudget.tryReserve(length)) {
       throw new QueryException(
           SqlState.DISK_FULL,
-          "an intermediate result of %d MB exceeds its share of the node's spill limit of %d MB"
-              .formatted(size >> 20, diskBudget.getMaxByteCount() >> 20));
+          "an intermediate result of %d MB exceeds its share of the node's spill limit of %d MB, of which %d MB are in use, %d MB by its user"
+              .formatted(
+                  size >> 20,
+                  nodeBudget.getMaxByteCount() >> 20,
+                  nodeBudget.getUsedByteCount() >> 20,
+                  diskBudget.getUsedByteCount() >> 20));
     }
     size += length;
     return new Extent(size - length, length);
@@ -98,7 +103,7 @@ final class SpillFile implements AutoCloseable {
     if (channel == null) {
       channel =
           FileChannel.open(
-              Files.createTempFile(directory, "spool", null),
+              Files.createTempFile(Files.createDirectories(directory), "spool", null),
               StandardOpenOption.READ,
               StandardOpenOption.WRITE,
               StandardOpenOption.DELETE_ON_CLOSE);

@@ -47,12 +47,14 @@ public final class Engine implements AutoCloseable {
    * One run of a Java stage.
    *
    * @param spools for each input, the rows of each producer
+   * @param postgresVersion the major version of the private PostgreSQL
    */
   public record Request(
       Operation operation,
       List<Input> inputs,
       List<List<Spool>> spools,
       SessionSettings settings,
+      int postgresVersion,
       Collations collations,
       String user) {}
 
@@ -149,7 +151,13 @@ public final class Engine implements AutoCloseable {
       case Operation.Evaluate(Relation relation, _) -> {
         RowSource rows =
             new RelationCompiler(
-                    context, gate, request.settings(), request.collations(), spools, relation)
+                    context,
+                    gate,
+                    request.settings(),
+                    request.postgresVersion(),
+                    request.collations(),
+                    spools,
+                    relation)
                 .compileRelation(relation, relation.columns(), true);
         yield relation.columns().isEmpty()
             ? new MapOperator(

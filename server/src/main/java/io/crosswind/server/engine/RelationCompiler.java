@@ -54,6 +54,7 @@ final class RelationCompiler {
   private final StageContext context;
   private final OutputGate gate;
   private final SessionSettings settings;
+  private final int postgresVersion;
   private final Collations collations;
   private final List<List<Spool>> inputs;
   private final VariableAllocator allocator;
@@ -67,12 +68,14 @@ final class RelationCompiler {
       StageContext context,
       OutputGate gate,
       SessionSettings settings,
+      int postgresVersion,
       Collations collations,
       List<List<Spool>> inputs,
       Relation root) {
     this.context = context;
     this.gate = gate;
     this.settings = settings;
+    this.postgresVersion = postgresVersion;
     this.collations = collations;
     this.inputs = inputs;
     var maxId = new AtomicInteger();
@@ -116,7 +119,7 @@ final class RelationCompiler {
   }
 
   ExpressionCompiler createCompiler(List<Variable> layout) {
-    return new ExpressionCompiler(layout, settings);
+    return new ExpressionCompiler(layout, settings, postgresVersion);
   }
 
   /** Returns the distinct variables of some lists of expressions, in order of appearance. */

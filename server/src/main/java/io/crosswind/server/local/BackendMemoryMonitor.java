@@ -1,16 +1,19 @@
 package io.crosswind.server.local;
 
 import com.google.common.collect.Maps;
+import com.google.common.io.Files;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.OperatingSystemMXBean;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.postgres.PostgresConnection;
+import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,23 +21,33 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the private memory of the busy backends within a budget. PostgreSQL bounds only sorts and
  * hash tables, and if the kernel ends one backend, all others restart with it. Ending the largest
  * spares the queries that did not cause the excess. See journal/clients-isolation.md.
+ *
+ * <p>It does the same for temporary files, which {@code temp_file_limit} bounds only for each
+ * process.
  */
 final class BackendMemoryMonitor {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Pattern PRIVATE_KILOBYTES = Pattern.compile("RssAnon:\\s*(\\d+) kB");
 
+  /** A file, or a directory that parallel workers share, has the ID of the leading backend. */
+  private static final Pattern TEMPORARY_FILE_NAME = Pattern.compile("pgsql_tmp(\\d+)\\..*");
+
   private final long maxByteCount;
   private final Set<Backend> busyBackends = new HashSet<>();
   private boolean isChecking;
+  private volatile @Nullable TemporaryFileLimit temporaryFileLimit;
+
+  private record TemporaryFileLimit(File directory, long maxByteCount) {}
 
   private static final class Backend {
     final int processId;
-    volatile boolean isTerminated;
+    volatile @Nullable QueryError terminationError;
 
     Backend(int processId) {
       this.processId = processId;
@@ -52,25 +65,24 @@ final class BackendMemoryMonitor {
     return Math.max(1L << 30, (totalByteCount - Runtime.getRuntime().maxMemory()) / 2);
   }
 
-  /** Runs {@code action}, and throws SQLSTATE 53200 if its backend had to be ended. */
+  void limitTemporaryFiles(Path dataDirectory, long maxTemporaryByteCount) {
+    temporaryFileLimit =
+        new TemporaryFileLimit(
+            dataDirectory.resolve("base", "pgsql_tmp").toFile(), maxTemporaryByteCount);
+  }
+
+  /** Runs {@code action}, and throws SQLSTATE 53200 or 53100 if its backend had to be ended. */
   <T> T runMonitored(PostgresConnection connection, Function<PostgresConnection, T> action) {
     var backend = new Backend(connection.getProcessId());
     addBackend(backend);
     try {
       return action.apply(connection);
     } catch (QueryException failure) {
-      if (!backend.isTerminated) {
-        throw failure;
-      }
-      throw new QueryException(
-          QueryError.of(
-              SqlState.OUT_OF_MEMORY,
-              "out of memory: the node's PostgreSQL exceeded its limit of %d MB, and this query used the most"
-                  .formatted(maxByteCount >> 20)),
-          failure);
+      QueryError error = backend.terminationError;
+      throw error == null ? failure : new QueryException(error, failure);
     } finally {
       removeBackend(backend);
-      if (backend.isTerminated) {
+      if (backend.terminationError != null) {
         connection.close();
       }
     }
@@ -97,20 +109,42 @@ final class BackendMemoryMonitor {
         if (!isChecking) {
           return;
         }
-        backends = busyBackends.stream().filter(backend -> !backend.isTerminated).toList();
+        backends =
+            busyBackends.stream().filter(backend -> backend.terminationError == null).toList();
       }
-      Map<Backend, Long> byteCounts = Maps.toMap(backends, BackendMemoryMonitor::readPrivateBytes);
-      if (byteCounts.values().stream().mapToLong(Long::longValue).sum() > maxByteCount) {
-        terminateBackend(
-            Collections.max(byteCounts.entrySet(), Map.Entry.comparingByValue()).getKey());
+      enforceLimit(
+          Maps.toMap(backends, BackendMemoryMonitor::readPrivateBytes),
+          maxByteCount,
+          SqlState.OUT_OF_MEMORY,
+          "out of memory");
+      TemporaryFileLimit limit = temporaryFileLimit;
+      if (limit != null) {
+        Map<Integer, Long> byteCounts = readTemporaryBytes(limit.directory());
+        enforceLimit(
+            Maps.toMap(backends, backend -> byteCounts.getOrDefault(backend.processId, 0L)),
+            limit.maxByteCount(),
+            SqlState.DISK_FULL,
+            "no space for temporary files");
       }
     }
   }
 
+  private void enforceLimit(
+      Map<Backend, Long> byteCounts, long limitByteCount, String sqlState, String problem) {
+    if (byteCounts.values().stream().mapToLong(Long::longValue).sum() > limitByteCount) {
+      terminateBackend(
+          Collections.max(byteCounts.entrySet(), Map.Entry.comparingByValue()).getKey(),
+          QueryError.of(
+              sqlState,
+              "%s: the node's PostgreSQL exceeded its limit of %d MB, and this query used the most"
+                  .formatted(problem, limitByteCount >> 20)));
+    }
+  }
+
   /** SIGTERM ends one session cleanly. An idle backend may already serve another query. */
-  private synchronized void terminateBackend(Backend backend) {
+  private synchronized void terminateBackend(Backend backend, QueryError error) {
     if (busyBackends.contains(backend)) {
-      backend.isTerminated = true;
+      backend.terminationError = error;
       ProcessHandle.of(backend.processId).ifPresent(ProcessHandle::destroy);
     }
   }
@@ -121,5 +155,18 @@ final class BackendMemoryMonitor {
             PostgresProcess.readProcessFile(
                 Path.of("/proc", Integer.toString(backend.processId), "status")));
     return kilobytes.find() ? Long.parseLong(kilobytes.group(1)) << 10 : 0;
+  }
+
+  private static Map<Integer, Long> readTemporaryBytes(File directory) {
+    Map<Integer, Long> byteCountsByProcessId = new HashMap<>();
+    // Unlike Files.walk, this traversal tolerates files that vanish.
+    for (File file : Files.fileTraverser().breadthFirst(directory)) {
+      Matcher name =
+          TEMPORARY_FILE_NAME.matcher(directory.toPath().relativize(file.toPath()).toString());
+      if (name.matches()) {
+        byteCountsByProcessId.merge(Integer.parseInt(name.group(1)), file.length(), Long::sum);
+      }
+    }
+    return byteCountsByProcessId;
   }
 }

@@ -2,6 +2,8 @@ package io.crosswind.server.local;
 
 import static java.util.stream.Collectors.joining;
 
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.Input;
@@ -22,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 
 /**
  * Runs one stage on one connection. A small input is a set of array parameters. A large input is an
@@ -36,13 +40,16 @@ final class StageStatement {
   /** The most comparisons that a correlated subquery may spend on scanning an array. */
   private static final long MAX_LOOKUP_COMPARISON_COUNT = 100_000;
 
+  private static final Pattern OBJECT_REFERENCE_TYPE =
+      Pattern.compile("(reg[a-z]+|aclitem)(\\[\\])?");
+
   private final PostgresConnection connection;
   private final CancellationToken cancellation;
   private final ByteBudget tableBudget;
   private final List<byte[]> parameters = new ArrayList<>();
   private long reservedByteCount;
 
-  private record InputRows(List<Spool> spools) {
+  private record InputRows(List<Spool> spools, UnaryOperator<Batch> conversion) {
     long getRowCount() {
       return spools.stream().mapToLong(Spool::getRowCount).sum();
     }
@@ -52,7 +59,10 @@ final class StageStatement {
     }
 
     void forEachBatch(CancellationToken cancellation, Consumer<Batch> action) {
-      spools.forEach(spool -> spool.openReader(cancellation).forEachBatch(action));
+      spools.forEach(spool ->
+          spool
+              .openReader(cancellation)
+              .forEachBatch(batch -> action.accept(conversion.apply(batch))));
     }
   }
 
@@ -72,9 +82,13 @@ final class StageStatement {
       SessionSettings settings,
       Consumer<Batch> output) {
     Map<String, String> settingValues = LocalSettings.toParameters(settings);
-    List<InputRows> inputs = inputSpools.stream().map(InputRows::new).toList();
+    List<InputRows> inputs =
+        inputSpools.stream()
+            .map(spools -> new InputRows(spools, UnaryOperator.identity()))
+            .toList();
     long maxRowCount = inputs.stream().mapToLong(InputRows::getRowCount).max().orElse(0);
     String sql = operation.sql();
+    boolean hasObjectReferences = false;
     try {
       for (int index = 0; index < inputs.size(); index++) {
         String placeholder = Operation.LocalSql.formatInputPlaceholder(index);
@@ -82,6 +96,9 @@ final class StageStatement {
           continue;
         }
         Input definition = definitions.get(index);
+        List<ValueType> types =
+            definition.types().stream().map(StageStatement::toLocalType).toList();
+        hasObjectReferences |= !types.equals(definition.types());
         InputRows input = inputs.get(index);
         boolean isJoined = inputs.size() > 1;
         String fromItem;
@@ -96,10 +113,17 @@ final class StageStatement {
           // A parallel scan would lose the order of a lone producer's rows.
           boolean isOrdered =
               (!isJoined || operation.hasOrderedInput()) && definition.producerIds().size() == 1;
-          loadTable(fromItem, definition.types(), input, isOrdered, settings);
+          var layout = new InputTableLayout(types);
+          loadTable(
+              fromItem,
+              layout.listStoredTypes(),
+              new InputRows(input.spools(), layout::packColumns),
+              isOrdered,
+              settings);
           createIndexes(fromItem, definition.lookupColumns());
+          fromItem = layout.formatFromItem(fromItem);
         } else {
-          fromItem = bindArrays(definition.types(), input);
+          fromItem = bindArrays(types, input);
         }
         sql = sql.replace(placeholder, fromItem);
       }
@@ -110,9 +134,28 @@ final class StageStatement {
       parameters.forEach(query::withParameter);
       connection.executePipeline(
           LocalSettings.createReadOnlyPipeline(settingValues, query), cancellation);
+    } catch (QueryException failure) {
+      if (hasObjectReferences && failure.getError().sqlState().startsWith("42")) {
+        throw new QueryException(
+            QueryError.of(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "a node can only return a source's reg* or aclitem column, or cast it to text"),
+            failure);
+      }
+      throw failure;
     } finally {
       tableBudget.release(reservedByteCount);
     }
+  }
+
+  /**
+   * A reference names an object of its source, which this server does not have. {@code refcursor}
+   * keeps its text, and has no operator or cast that could give a wrong result.
+   */
+  private static ValueType toLocalType(ValueType type) {
+    return OBJECT_REFERENCE_TYPE.matcher(type.name()).matches()
+        ? ValueType.of(Types.isArray(type) ? "refcursor[]" : "refcursor")
+        : type;
   }
 
   private String bindArrays(List<ValueType> types, InputRows input) {
@@ -206,7 +249,7 @@ final class StageStatement {
     reservedByteCount += byteCount;
   }
 
-  private static String formatCollation(ValueType type) {
+  static String formatCollation(ValueType type) {
     return type.collation() == null ? "" : " COLLATE " + type.collation();
   }
 }

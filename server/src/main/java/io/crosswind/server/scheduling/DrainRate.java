@@ -5,7 +5,12 @@ package io.crosswind.server.scheduling;
  *
  * @param slowdown the elapsed seconds per idle second of queued work, or 0 if unknown
  * @param statementSeconds the typical idle seconds of the statements that were measured
+ * @param stallSeconds how long statements have claimed every connection without any of them ending
  */
-public record DrainRate(double slowdown, double statementSeconds) {
+public record DrainRate(double slowdown, double statementSeconds, double stallSeconds) {
   public static final DrainRate UNKNOWN = new DrainRate(0, 0);
+
+  public DrainRate(double slowdown, double statementSeconds) {
+    this(slowdown, statementSeconds, 0);
+  }
 }

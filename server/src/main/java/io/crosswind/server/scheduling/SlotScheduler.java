@@ -71,6 +71,9 @@ public final class SlotScheduler {
   private int runningChunkCount;
   private long nextSequence;
 
+  /** Since when a new user's statement would get no connection, and no statement has ended. */
+  private @Nullable Long stallStartNanos;
+
   /** The work that has overtaken the queue since a statement last started in its turn. */
   private double overtakingSeconds;
 
@@ -183,7 +186,11 @@ public final class SlotScheduler {
   }
 
   public synchronized DrainRate getDrainRate() {
-    return drainRate.getRate();
+    DrainRate rate = drainRate.getRate();
+    return new DrainRate(
+        rate.slowdown(),
+        rate.statementSeconds(),
+        stallStartNanos == null ? 0 : (double) (clock.getAsLong() - stallStartNanos) / 1e9);
   }
 
   public synchronized void setSlotLimit(int slotCount) {
@@ -198,6 +205,16 @@ public final class SlotScheduler {
     connectionLimit = newConnectionLimit;
     roundTripSeconds = newRoundTripSeconds;
     grantSlots();
+    long precedingCount =
+        users.values().stream()
+            .filter(user -> user.runningCount == 0 && !user.shortSlots.isEmpty())
+            .count();
+    if (runningSlots.isEmpty()
+        || usedConnectionCount + (double) precedingCount + 1 <= connectionLimit) {
+      stallStartNanos = null;
+    } else if (stallStartNanos == null) {
+      stallStartNanos = clock.getAsLong();
+    }
   }
 
   public synchronized int getSlotLimit() {
@@ -223,6 +240,7 @@ public final class SlotScheduler {
     }
     advanceClock();
     if (runningSlots.remove(slot)) {
+      stallStartNanos = null;
       if (slot.isChunk) {
         runningChunkCount--;
         chunkEndNanos.add(clock.getAsLong());
@@ -324,11 +342,13 @@ public final class SlotScheduler {
     boolean hasExtraSlot =
         youngestLongNanos > MAX_SHORT_RUNNING_NANOS
             && longCount < connectionLimit - getReservedSlotCount();
+    boolean hasSharedConnection = usedConnectionCount < connectionLimit - getReservedSlotCount();
     Slot best = null;
     int bestRunningCount = Integer.MAX_VALUE;
     for (UserQueue user : users.values()) {
-      // Underestimated statements must not let one user take the connections that are left.
-      boolean isAboveShare = longCount >= limit && user.runningCount >= limit;
+      // Underestimated statements must not let a few users take the connections that are left.
+      boolean isAboveShare =
+          longCount >= limit && user.runningCount >= (hasSharedConnection ? limit : 1);
       for (boolean isLong : new boolean[] {false, true}) {
         NavigableSet<Slot> queue = user.getQueue(isLong);
         if (queue.isEmpty() || isAboveShare) {

@@ -79,8 +79,21 @@ public final class DateTimes {
     return difference;
   }
 
+  /** Like {@link #subtractTimestamps}, from PostgreSQL 17 on, where the result may be infinite. */
+  public static Interval subtractUnboundedTimestamps(long left, long right) {
+    return isFinite(left) && isFinite(right)
+        ? Interval.unpack(subtractTimestamps(left, right))
+        : Interval.createInfinity(Long.compare(left, right));
+  }
+
   /** Adds the months, the days and the time of {@code interval}, in that order. */
   public static long addInterval(long timestamp, Interval interval) {
+    if (interval.getInfinitySign() != 0) {
+      if (!isFinite(timestamp) && timestamp != interval.micros()) {
+        throw ValueErrors.createDateTimeRangeError("timestamp out of range");
+      }
+      return interval.micros();
+    }
     if (!isFinite(timestamp)) {
       return timestamp;
     }

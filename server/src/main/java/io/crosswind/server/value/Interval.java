@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.base.Splitter;
 import io.crosswind.planner.error.QueryException;
-import io.crosswind.planner.error.SqlState;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.StringJoiner;
@@ -16,6 +15,13 @@ import java.util.StringJoiner;
 public record Interval(int months, int days, long micros) {
   public static final long NOT_PACKED = Long.MIN_VALUE;
   public static final int MAX_PACKED_TEXT_LENGTH = 34;
+
+  /** PostgreSQL has these two values from version 17 on. */
+  public static final Interval POSITIVE_INFINITY =
+      new Interval(Integer.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE);
+
+  public static final Interval NEGATIVE_INFINITY =
+      new Interval(Integer.MIN_VALUE, Integer.MIN_VALUE, Long.MIN_VALUE);
 
   private static final int DAYS_PER_MONTH = 30;
   private static final int SECONDS_PER_DAY = 86_400;
@@ -37,9 +43,7 @@ public record Interval(int months, int days, long micros) {
   /** Parses PostgreSQL's output, such as {@code -1 years -2 mons +3 days 04:05:06.7}. */
   public static Interval parse(String text) {
     if (text.endsWith("infinity")) {
-      return text.startsWith("-")
-          ? new Interval(Integer.MIN_VALUE, Integer.MIN_VALUE, Long.MIN_VALUE)
-          : new Interval(Integer.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE);
+      return text.startsWith("-") ? NEGATIVE_INFINITY : POSITIVE_INFINITY;
     }
     List<String> words = Splitter.on(' ').splitToList(text);
     int months = 0;
@@ -90,6 +94,9 @@ public record Interval(int months, int days, long micros) {
   }
 
   public Interval add(Interval other) {
+    if (isInfinite() || other.isInfinite()) {
+      return createInfinity(getInfinitySign() + other.getInfinitySign());
+    }
     try {
       return new Interval(
           Math.addExact(months, other.months),
@@ -101,6 +108,9 @@ public record Interval(int months, int days, long micros) {
   }
 
   public Interval subtract(Interval other) {
+    if (isInfinite() || other.isInfinite()) {
+      return createInfinity(getInfinitySign() - other.getInfinitySign());
+    }
     try {
       return new Interval(
           Math.subtractExact(months, other.months),
@@ -115,7 +125,19 @@ public record Interval(int months, int days, long micros) {
     return new Interval(0, 0, 0).subtract(this);
   }
 
+  /** Like {@link #multiply}, from PostgreSQL 17 on, where an infinite factor is valid. */
+  public Interval multiplyUnbounded(double factor) {
+    if (Double.isInfinite(factor) && !isInfinite()) {
+      return createInfinity(
+          factor * Long.signum(getSpanDays() == 0 ? getSpanMicros() : getSpanDays()));
+    }
+    return multiply(factor);
+  }
+
   public Interval multiply(double factor) {
+    if (isInfinite()) {
+      return createInfinity(getInfinitySign() * factor);
+    }
     return createFromFractions(months * factor, days * factor, (double) micros * factor);
   }
 
@@ -123,22 +145,27 @@ public record Interval(int months, int days, long micros) {
     if (divisor == 0) {
       throw ValueErrors.createDivisionByZero();
     }
+    if (isInfinite()) {
+      return createInfinity(Double.isInfinite(divisor) ? 0 : getInfinitySign() * divisor);
+    }
     return createFromFractions(months / divisor, days / divisor, (double) micros / divisor);
   }
 
-  /** PostgreSQL has infinite intervals from version 17 on. Java only compares and moves them. */
-  public Interval checkFinite() {
-    if (isInfinite()) {
-      throw new QueryException(
-          SqlState.FEATURE_NOT_SUPPORTED, "arithmetic on infinite intervals is not supported");
+  /** Returns 1 for {@code infinity}, -1 for {@code -infinity}, and 0 for a finite interval. */
+  public int getInfinitySign() {
+    return isInfinite() ? Long.signum(micros) : 0;
+  }
+
+  /** A {@code sign} of 0 or NaN stands for an undefined result, which is out of range. */
+  static Interval createInfinity(double sign) {
+    if (sign == 0 || Double.isNaN(sign)) {
+      throw createRangeError();
     }
-    return this;
+    return sign > 0 ? POSITIVE_INFINITY : NEGATIVE_INFINITY;
   }
 
   private boolean isInfinite() {
-    return months == days
-        && (months == Integer.MAX_VALUE || months == Integer.MIN_VALUE)
-        && !DateTimes.isFinite(micros);
+    return !DateTimes.isFinite(micros) && (equals(POSITIVE_INFINITY) || equals(NEGATIVE_INFINITY));
   }
 
   /** Carries fractions of months into days, and fractions of days into time, as PostgreSQL does. */

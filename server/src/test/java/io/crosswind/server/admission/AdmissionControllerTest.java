@@ -24,6 +24,7 @@ import io.crosswind.server.postgres.TestPostgres;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,9 +45,13 @@ class AdmissionControllerTest {
 
   private final FixedTelemetry telemetry = new FixedTelemetry();
   private final AtomicLong nowNanos = new AtomicLong();
+  private final Map<String, SiteStalls> stallsByNode = new HashMap<>();
   private final AdmissionController admission =
       new AdmissionController(
-          telemetry, () -> new LimitsConfig(10_000, 1, 1, 1, 1, 0), nowNanos::get);
+          telemetry,
+          () -> new LimitsConfig(10_000, 1, 1, 1, 1, 0),
+          node -> stallsByNode.getOrDefault(node, SiteStalls.NONE),
+          nowNanos::get);
 
   private final List<Reservation> reservations = new ArrayList<>();
 
@@ -68,6 +73,41 @@ class AdmissionControllerTest {
     assertThat(reservations).hasSize(41);
     assertThat(findRefusal("ann", createPlan(CRM, 0.25, 100))).isNull();
     assertThat(findRefusal("ann", createPlan(ORDERS, 0.001, 100))).isNull();
+  }
+
+  @Test
+  void refusesALookupWhileOverdueStatementsHoldEveryConnection() {
+    stallsByNode.put("eu", new SiteStalls(0, 0, Map.of("orders", 3.0)));
+
+    assertThat(findRefusal("ann", createPlan(ORDERS, 0.001, 100)).message())
+        .contains("server \"orders\"");
+    assertThat(findRefusal("ann", createPlan(CRM, 0.001, 100))).isNull();
+  }
+
+  @Test
+  void refusesLargeQueriesWhoseTransfersExceedTheNodesCpu() {
+    telemetry.isCpuSaturated = true;
+    Plan scan = createPlan(CRM, 0.001, 50e6);
+    Stage consumer =
+        Stage.create(
+            new Site.Node("us", 0),
+            new Operation.LocalSql(""),
+            List.of(scan.result()),
+            1,
+            new WorkEstimate(2, new WorkEstimate.Work(1, 10, 0.05), 0.7));
+    var plan =
+        new Plan(
+            List.of(scan.stages().getFirst(), consumer),
+            new Input(
+                List.of(consumer.id()),
+                Projection.ofAllColumns(1),
+                List.of(ValueType.of("text")),
+                false,
+                List.of()));
+
+    assertThat(admitUntilRefusal("ann", plan).message()).contains("node \"us\"");
+    assertThat(reservations).hasSizeBetween(10, 25);
+    assertThat(findRefusal("ann", createPlan(CRM, 0.001, 100))).isNull();
   }
 
   @Test

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.concurrent.CancellationToken;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -129,6 +131,26 @@ class SpoolTest {
 
     heldSpools.forEach(Spool::close);
     assertThat(factory.getDiskBudget().getUsedByteCount()).isZero();
+  }
+
+  @Test
+  void oneResultMayUseHalfOfTheNodesSpillSpace() {
+    var factory = new SpoolFactory(directory, 0, 100_000);
+    try (Spool spool = factory.createSpool("user")) {
+      assertThatThrownBy(() -> Collections.nCopies(100_000, createBatch(1)).forEach(spool::append))
+          .hasMessageContaining("spill limit");
+      assertThat(factory.getDiskBudget().getUsedByteCount()).isBetween(50_000L, 50_100L);
+    }
+  }
+
+  @Test
+  void recreatesADeletedSpillDirectory() throws IOException {
+    try (Spool spool = new SpoolFactory(directory.resolve("spill"), 0, 100_000).createSpool()) {
+      Files.delete(directory.resolve("spill"));
+      spool.append(createBatch(1));
+      spool.finish();
+      assertThat(TestBatches.readRows(spool.openReader(cancellation))).hasSize(1);
+    }
   }
 
   @Test

@@ -247,6 +247,7 @@ class KeyDistributionTest {
             List.of(input),
             Stream.of(spools).map(List::of).toList(),
             SessionSettings.createDefault("UTC"),
+            15,
             null,
             "user"),
         batches::add,

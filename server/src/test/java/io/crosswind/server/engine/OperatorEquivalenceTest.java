@@ -83,6 +83,7 @@ class OperatorEquivalenceTest {
   }
 
   private static TestPostgres postgres;
+  private static int postgresVersion;
   private static PostgresConnection connection;
 
   @TempDir Path spillDirectory;
@@ -98,6 +99,8 @@ class OperatorEquivalenceTest {
   @BeforeAll
   static void startPostgres(@TempDir Path directory) {
     postgres = new TestPostgres(directory);
+    postgresVersion =
+        (int) postgres.queryLong("SELECT current_setting('server_version_num')::int / 10000");
     postgres.executeScript(
         "postgres",
         "CREATE DATABASE icu TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'en-US'");
@@ -223,6 +226,46 @@ class OperatorEquivalenceTest {
     }
   }
 
+  /** Evaluating the residual for every pair would take billions of comparisons. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void semiJoinSkipsTableRowsThatHaveMatched(boolean hasKey) {
+    loadInputs(1 << 30, 1, 0, 0, 0);
+    connection.executeScript(
+        """
+        INSERT INTO t0 (c0, c1) SELECT n, n % 2 FROM generate_series(1, 200000) n;
+        INSERT INTO t1 (c0, c1) SELECT n % 150000, n % 2 FROM generate_series(1, 500000) n ORDER BY hashint4(n)\
+        """);
+    reloadSpools();
+    Scalar inequality = compareColumns(Scalar.Comparator.LESS, createInput(0), createInput(1), 0);
+    Scalar condition =
+        hasKey
+            ? new Scalar.And(
+                List.of(
+                    compareColumns(Scalar.Comparator.EQUAL, createInput(0), createInput(1), 1),
+                    compareColumns(Scalar.Comparator.NOT_EQUAL, createInput(0), createInput(1), 0)))
+            : new Scalar.And(
+                List.of(
+                    inequality,
+                    new Scalar.Comparison(
+                        Scalar.Comparator.LESS,
+                        createInput(1).columns().get(1),
+                        createInput(0).columns().getFirst())));
+    Relation join =
+        new Relation.Join(Relation.JoinKind.SEMI, createInput(0), createInput(1), condition);
+
+    List<List<String>> rows =
+        new CancellationToken()
+            .runWithTimeout(
+                30_000,
+                () -> QueryError.ofCancellation("the join exceeded 30 s"),
+                cancellation ->
+                    runRelation(
+                        Relations.project(join, join.columns().subList(0, 1)), cancellation));
+
+    assertThat(rows).hasSize(hasKey ? 200_000 : 149_998);
+  }
+
   @Test
   void matchesKeysByValueAndAveragesExactly() {
     loadInputs(1 << 30, 4, 50, 0, 0);
@@ -342,6 +385,7 @@ class OperatorEquivalenceTest {
             List.of(),
             inputs,
             settings,
+            postgresVersion,
             new PostgresCollations(createSupport()),
             "user");
     var cancellation = new CancellationToken();
@@ -428,6 +472,10 @@ class OperatorEquivalenceTest {
   }
 
   private List<List<String>> runRelation(Relation relation) {
+    return runRelation(relation, new CancellationToken());
+  }
+
+  private List<List<String>> runRelation(Relation relation, CancellationToken cancellation) {
     outputBatches.clear();
     engine.runStage(
         new Engine.Request(
@@ -435,11 +483,12 @@ class OperatorEquivalenceTest {
             List.of(),
             inputs,
             settings,
+            postgresVersion,
             new PostgresCollations(createSupport()),
             "user"),
         outputBatches::add,
         waitListener,
-        new CancellationToken());
+        cancellation);
     return TestBatches.listRows(List.copyOf(outputBatches));
   }
 

@@ -34,13 +34,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,21 +71,27 @@ class ScalarEquivalenceTest {
       List.of("%", "a%", "%a", "%a_c%", "_", "__%é%", "%a%b%c", "\\%", "a\\\\b", "%語_", "a ");
 
   private static TestPostgres postgres;
-  private static PostgresConnection connection;
+  private PostgresConnection connection = postgres.openConnection("postgres");
+  private int postgresVersion;
 
   private final RandomValues values = new RandomValues(new Random(1));
+  private UnaryOperator<String> operandGenerator = values::createValue;
+  private int rowCount = ROW_COUNT;
   private final List<String> mismatches = new ArrayList<>();
   private SessionSettings settings;
 
   @BeforeAll
   static void startPostgres(@TempDir Path directory) {
     postgres = new TestPostgres(directory);
-    connection = postgres.openConnection("postgres");
+  }
+
+  @AfterEach
+  void closeConnection() {
+    connection.close();
   }
 
   @AfterAll
   static void stopPostgres() {
-    connection.close();
     postgres.close();
   }
 
@@ -222,6 +231,33 @@ class ScalarEquivalenceTest {
   }
 
   @Test
+  void callsOnInfiniteValuesMatchPostgres18(@TempDir Path directory) {
+    Path binaryDirectory =
+        Path.of(System.getProperty("crosswind.home"), ".tools/postgresql-18/bin");
+    Map<String, List<String>> operandsByType =
+        Map.of(
+            "interval",
+                List.of("infinity", "-infinity", "0", "1 day", "-1 mon 1 day", "-1 day 24 hours"),
+            "timestamp",
+                List.of("infinity", "-infinity", "2026-01-01", "294276-12-31 23:59:59.999999"),
+            "double", List.of("Infinity", "-Infinity", "NaN", "0", "-2.5"));
+    var random = new Random(1);
+    operandGenerator =
+        type -> {
+          List<String> operands = operandsByType.get(type.replaceFirst(" .*", ""));
+          return operands == null
+              ? values.createValue(type)
+              : operands.get(random.nextInt(operands.size()));
+        };
+    rowCount = 3 * ROW_COUNT;
+    try (var server = new TestPostgres(directory, binaryDirectory)) {
+      connection.close();
+      connection = server.openConnection("postgres");
+      callsMatchPostgres("UTC");
+    }
+  }
+
+  @Test
   void addsIntervalsWithRestrictedFields() {
     useTimeZone("UTC");
     var time = new Variable(1, ValueType.of("timestamp without time zone"));
@@ -237,6 +273,8 @@ class ScalarEquivalenceTest {
 
   private void useTimeZone(String timeZone) {
     settings = SessionSettings.createDefault(timeZone);
+    postgresVersion =
+        (int) connection.execute("SHOW server_version_num").getFirstRow().getLong(0) / 10_000;
     connection.execute("SELECT set_config('TimeZone', $1, false)", timeZone);
   }
 
@@ -282,14 +320,15 @@ class ScalarEquivalenceTest {
                     .formatted(
                         index + 1, variables.get(index).type().name(), variables.get(index).id()))
             .collect(Collectors.joining(", ", "SELECT ", ""));
-    VectorExpression expression = new ExpressionCompiler(variables, settings).compileScalar(scalar);
+    VectorExpression expression =
+        new ExpressionCompiler(variables, settings, postgresVersion).compileScalar(scalar);
     List<Batch> validRows = new ArrayList<>();
     List<String> validResults = new ArrayList<>();
-    for (int index = 0; index < ROW_COUNT; index++) {
+    for (int index = 0; index < rowCount; index++) {
       String[] operands =
           variables.stream()
-              .map(
-                  variable -> values.createValue(VectorType.removeModifier(variable.type().name())))
+              .map(variable ->
+                  operandGenerator.apply(VectorType.removeModifier(variable.type().name())))
               .toArray(String[]::new);
       Batch text =
           connection

@@ -45,4 +45,43 @@ class BackendMemoryMonitorTest {
       assertThat(limits).containsPattern("Max data size +\\d+ ");
     }
   }
+
+  @Test
+  void limitsTheTemporaryFilesOfAllBackendsTogether(@TempDir Path directory) {
+    var monitor = new BackendMemoryMonitor(1 << 30);
+    // The function's rows take 14 bytes each in a temporary file, which lasts as long as the
+    // cursor.
+    String script =
+        "BEGIN; DECLARE c CURSOR FOR SELECT * FROM generate_series(1, %d); FETCH c; SELECT pg_sleep(%d)";
+    try (var process =
+            PostgresProcess.start(PostgresInstallation.findBinaryDirectory(), directory, Map.of());
+        var pool =
+            new ConnectionPool(
+                new ConnectionOptions(
+                    new Endpoint.UnixSocket(process.getSocketPath()),
+                    "postgres",
+                    PostgresProcess.SUPERUSER,
+                    null,
+                    Map.of()),
+                2,
+                monitor)) {
+      monitor.limitTemporaryFiles(process.getDataDirectory(), 32 << 20);
+      long nextValue =
+          pool.useConnection(
+              new CancellationToken(),
+              smaller -> {
+                smaller.executeScript(script.formatted(1_000_000, 0));
+                assertThatThrownBy(() ->
+                        pool.useConnection(
+                            new CancellationToken(),
+                            larger -> {
+                              larger.executeScript(script.formatted(2_000_000, 30));
+                              return true;
+                            }))
+                    .hasMessageContaining("no space for temporary files");
+                return smaller.execute("FETCH c").getFirstRow().getLong(0);
+              });
+      assertThat(nextValue).isEqualTo(2);
+    }
+  }
 }

@@ -26,9 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SmallHeapTest {
   private static TestPostgres source;
   private static Path directory;
-  private static Process node;
-  private static int sqlPort;
-  private static Path logFile;
+  private static NodeProcess node;
 
   @BeforeAll
   static void startSource(@TempDir Path temporaryDirectory) {
@@ -52,7 +50,7 @@ class SmallHeapTest {
   /** A failed test may have ended the node. */
   @BeforeEach
   void startNode() throws IOException {
-    if (node != null && node.isAlive()) {
+    if (node != null && node.process().isAlive()) {
       return;
     }
     String sections =
@@ -64,34 +62,15 @@ class SmallHeapTest {
         """
             .formatted(source.getPort());
     Path nodeDirectory = Files.createDirectory(directory.resolve("node-" + System.nanoTime()));
-    sqlPort = TestConfigs.createConfig(nodeDirectory, 1, sections).nodes().getFirst().sqlPort();
-    logFile = nodeDirectory.resolve("node.log");
     node =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx320m",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-XX:+UseG1GC",
-                "-XX:ActiveProcessorCount=4",
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-cp",
-                System.getProperty("java.class.path"),
-                "io.crosswind.server.cli.Main",
-                "server",
-                "--config=" + nodeDirectory.resolve("crosswind.yaml"),
-                "--node=n0",
-                "--data-dir=" + nodeDirectory.resolve("data"))
-            .redirectErrorStream(true)
-            .redirectOutput(logFile.toFile())
-            .start();
-    TestPostgres.waitUntil(SmallHeapTest::canQuerySources);
+        NodeProcess.startNode(
+            nodeDirectory, TestConfigs.createConfig(nodeDirectory, 1, sections).nodes().getFirst());
+    node.waitUntilQuerySucceeds("SELECT count(*) FROM a.numbers JOIN b.numbers USING (id)");
   }
 
   @AfterAll
   static void stopProcesses() {
-    node.destroy();
-    node.onExit().join();
+    node.close();
     source.close();
   }
 
@@ -162,7 +141,7 @@ class SmallHeapTest {
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<List<String>>> results =
           IntStream.range(0, 100)
-              .mapToObj(index -> executor.submit(() -> queryNode("user" + index, sql)))
+              .mapToObj(index -> executor.submit(() -> node.querySortedRows("user" + index, sql)))
               .toList();
       for (Future<List<String>> result : results) {
         assertThat(result.get()).isEqualTo(expectedRows);
@@ -180,7 +159,7 @@ class SmallHeapTest {
     try {
       for (int index = 0; index < 600; index++) {
         if (index % 30 == 0) {
-          connections.add(openConnection("user" + index));
+          connections.add(node.openConnection("user" + index));
           connections.getLast().setAutoCommit(false);
         }
         try (var statement = connections.getLast().createStatement()) {
@@ -206,21 +185,15 @@ class SmallHeapTest {
   }
 
   private static void checkQuery(String sql) throws SQLException {
-    assertThat(queryNode("root", sql)).isEqualTo(queryReference(sql));
+    assertThat(node.querySortedRows("root", sql)).isEqualTo(queryReference(sql));
   }
 
   /** Also checks that no allocation was refused, which restarts the stage in PostgreSQL. */
   private static void checkQuerySpills(String sql) throws IOException, SQLException {
-    int logLength = Files.readString(logFile).length();
+    int logLength = Files.readString(node.logFile()).length();
     checkQuery(sql);
-    assertThat(Files.readString(logFile).substring(logLength))
+    assertThat(Files.readString(node.logFile()).substring(logLength))
         .doesNotContain("restarts in the private PostgreSQL");
-  }
-
-  private static List<String> queryNode(String user, String sql) throws SQLException {
-    try (Connection connection = openConnection(user)) {
-      return TestCluster.queryRows(connection, sql).stream().sorted().toList();
-    }
   }
 
   private static List<String> queryReference(String sql) throws SQLException {
@@ -230,20 +203,6 @@ class SmallHeapTest {
       return TestCluster.queryRows(connection, sql.replaceAll("\\b[ab]\\.", "")).stream()
           .sorted()
           .toList();
-    }
-  }
-
-  private static Connection openConnection(String user) throws SQLException {
-    return DriverManager.getConnection(
-        "jdbc:postgresql://127.0.0.1:%d/crosswind".formatted(sqlPort), user, "");
-  }
-
-  private static boolean canQuerySources() {
-    try {
-      return !queryNode("root", "SELECT count(*) FROM a.numbers JOIN b.numbers USING (id)")
-          .isEmpty();
-    } catch (SQLException notReady) {
-      return false;
     }
   }
 }

@@ -14,6 +14,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlotSchedulerTest {
   private static final double SHORT_SECONDS = 0.002;
@@ -202,5 +204,24 @@ class SlotSchedulerTest {
 
   private static boolean isGranted(Slot slot) {
     return slot.granted.isDone();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 20})
+  void underestimatedStatementsLeaveAConnectionOrAreReportedAsAStall(int userCount) {
+    var nanos = new AtomicLong();
+    var slots = new SlotScheduler(nanos::get);
+    slots.setSlotLimit(6);
+    for (int index = 0; index < 20; index++) {
+      var _ = slots.requestSlot("user" + index % userCount, 0.01, 1, 0);
+    }
+    for (int tick = 0; tick < 200; tick++) {
+      slots.updateConnections(12, 0);
+      nanos.addAndGet(Duration.ofMillis(100).toNanos());
+    }
+
+    assertThat(slots.getDrainRate().stallSeconds()).isEqualTo(userCount == 2 ? 0 : 20);
+    assertThat(slots.requestSlot("other", 0.01, 1, nanos.get()).granted.isDone())
+        .isEqualTo(userCount == 2);
   }
 }

@@ -4,6 +4,7 @@ import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.ColumnVector;
 import io.crosswind.server.engine.expression.Words;
 import io.crosswind.server.value.Floats;
+import io.crosswind.server.value.ValueErrors;
 import java.util.Arrays;
 
 /** {@code sum} and {@code avg} of floats. */
@@ -13,6 +14,9 @@ final class FloatSumAccumulator implements Accumulator {
   private final boolean isAverage;
   private long[] counts = new long[0];
   private double[] sums = new double[0];
+
+  /** PostgreSQL's {@code avg} also sums the squared deviations, and fails if they overflow. */
+  private double[] squaredDeviations = new double[0];
 
   FloatSumAccumulator(VectorType type, VectorType resultType, boolean isAverage) {
     this.type = type;
@@ -25,6 +29,7 @@ final class FloatSumAccumulator implements Accumulator {
     if (groupCount > counts.length) {
       counts = Arrays.copyOf(counts, Accumulators.computeCapacity(counts.length, groupCount));
       sums = Arrays.copyOf(sums, counts.length);
+      squaredDeviations = Arrays.copyOf(squaredDeviations, isAverage ? counts.length : 0);
     }
   }
 
@@ -43,6 +48,10 @@ final class FloatSumAccumulator implements Accumulator {
     var other = (FloatSumAccumulator) source;
     if (other.counts[sourceGroup] > 0) {
       addSum(group, other.sums[sourceGroup], other.counts[sourceGroup]);
+      if (isAverage) {
+        squaredDeviations[group] =
+            Floats.add(squaredDeviations[group], other.squaredDeviations[sourceGroup]);
+      }
     }
   }
 
@@ -59,12 +68,20 @@ final class FloatSumAccumulator implements Accumulator {
 
   @Override
   public long getHeapByteCount() {
-    return 2L * Long.BYTES * counts.length;
+    return Long.BYTES * (2L * counts.length + squaredDeviations.length);
   }
 
   /** {@code sum} starts from its first value and {@code avg} from 0, which differs for -0. */
   private void addSum(int group, double value, long count) {
     double sum = counts[group] == 0 && !isAverage ? value : Floats.add(sums[group], value);
+    if (isAverage && counts[group] > 0 && Double.isFinite(sum)) {
+      double difference = sums[group] / (double) counts[group] - value / (double) count;
+      double weight = (double) counts[group] * (double) count / (double) (counts[group] + count);
+      squaredDeviations[group] += weight * difference * difference;
+      if (Double.isInfinite(squaredDeviations[group])) {
+        throw ValueErrors.createNumericRangeError("value out of range: overflow");
+      }
+    }
     sums[group] = resultType == VectorType.FLOAT4 ? Floats.narrow(sum) : sum;
     counts[group] += count;
   }

@@ -11,7 +11,9 @@ import io.crosswind.server.batch.Vectors;
 import io.crosswind.server.value.DateTimes;
 import io.crosswind.server.value.Decimals;
 import io.crosswind.server.value.Interval;
+import io.crosswind.server.value.Numerics;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.LocalDate;
 import java.time.temporal.IsoFields;
 import java.util.BitSet;
@@ -34,9 +36,14 @@ final class DateTimeFunctions {
   /** The fields that are infinite for an infinite value. The others are NULL. */
   private static final Set<String> MONOTONIC_FIELDS = Set.of("year", "isoyear", "epoch");
 
+  private interface IntervalScaling {
+    Interval scaleInterval(Interval interval, double factor);
+  }
+
   private DateTimeFunctions() {}
 
-  static BinaryOperator<ColumnVector> createArithmetic(JavaFunction function, Scalar.Call call) {
+  static BinaryOperator<ColumnVector> createArithmetic(
+      JavaFunction function, Scalar.Call call, boolean hasInfiniteIntervals) {
     VectorType left = VectorType.of(call.arguments().getFirst().type());
     VectorType right = VectorType.of(call.arguments().getLast().type());
     VectorType result = VectorType.of(call.type());
@@ -57,16 +64,30 @@ final class DateTimeFunctions {
           : (times, intervals) -> addIntervals(times, left, intervals, isSubtraction, result);
     }
     if (left.isDateOrTimestamp()) {
-      return NumberFunctions.combineWords(call, DateTimes::subtractTimestamps);
+      return hasInfiniteIntervals
+          ? (first, second) -> subtractUnboundedTimestamps(first, second, left)
+          : NumberFunctions.combineWords(call, DateTimes::subtractTimestamps);
     }
     if (left == right) {
       return (first, second) ->
           combineIntervals(first, second, isSubtraction ? Interval::subtract : Interval::add);
     }
+    IntervalScaling multiplication =
+        hasInfiniteIntervals ? Interval::multiplyUnbounded : Interval::multiply;
+    IntervalScaling scaling = function == JavaFunction.DIVIDE ? Interval::divide : multiplication;
     return left == VectorType.INTERVAL
-        ? (intervals, factors) ->
-            scaleIntervals(intervals, factors, function == JavaFunction.DIVIDE)
-        : (factors, intervals) -> scaleIntervals(intervals, factors, false);
+        ? (intervals, factors) -> scaleIntervals(intervals, factors, scaling)
+        : (factors, intervals) -> scaleIntervals(intervals, factors, scaling);
+  }
+
+  private static ColumnVector subtractUnboundedTimestamps(
+      ColumnVector first, ColumnVector second, VectorType type) {
+    long[] left = Words.readWords(first, type);
+    long[] right = Words.readWords(second, type);
+    return Words.createIntervals(
+        left.length,
+        Words.uniteNulls(first, second),
+        row -> DateTimes.subtractUnboundedTimestamps(left[row], right[row]));
   }
 
   static ColumnVector negateIntervals(ColumnVector operand) {
@@ -135,7 +156,17 @@ final class DateTimeFunctions {
       return Long.signum(word) * Double.POSITIVE_INFINITY;
     }
     // Only an epoch is this large, and its microseconds may exceed a long.
-    return BigDecimal.valueOf(word, scale).add(BigDecimal.valueOf(extractor.applyAsLong(0), scale));
+    BigDecimal seconds =
+        BigDecimal.valueOf(word, scale).add(BigDecimal.valueOf(extractor.applyAsLong(0), scale));
+    if (extractor.applyAsLong(word) < Long.MAX_VALUE) {
+      return seconds;
+    }
+    // PostgreSQL then divides them as numerics, which keeps fewer digits.
+    var quotient =
+        (BigDecimal)
+            Numerics.divide(
+                seconds.movePointRight(scale), BigDecimal.valueOf(DateTimes.MICROS_PER_SECOND));
+    return quotient.setScale(scale, RoundingMode.HALF_UP);
   }
 
   private static ColumnVector extractFloatSeconds(
@@ -213,7 +244,28 @@ final class DateTimeFunctions {
     };
   }
 
+  /** The minute of an infinite interval is NULL, and its other fields are infinite. */
   private static ColumnVector extractFromIntervals(
+      String field, ColumnVector intervals, VectorType resultType) {
+    ColumnVector fields = extractFromFiniteIntervals(field, intervals, resultType);
+    if (intervals instanceof LongVector) {
+      return fields;
+    }
+    TextColumn texts = fields.toText();
+    return Vectors.createFromText(
+        resultType,
+        texts.getRowCount(),
+        row -> {
+          int sign =
+              intervals.isNull(row) ? 0 : Words.readInterval(intervals, row).getInfinitySign();
+          if (sign == 0) {
+            return texts.getString(row);
+          }
+          return field.equals("minute") ? null : Double.toString(sign * Double.POSITIVE_INFINITY);
+        });
+  }
+
+  private static ColumnVector extractFromFiniteIntervals(
       String field, ColumnVector intervals, VectorType resultType) {
     int rowCount = intervals.getRowCount();
     if (!field.equals("epoch")) {
@@ -311,18 +363,13 @@ final class DateTimeFunctions {
   }
 
   private static ColumnVector scaleIntervals(
-      ColumnVector operand, ColumnVector factors, boolean isDivision) {
+      ColumnVector operand, ColumnVector factors, IntervalScaling scaling) {
     IntFunction<Interval> intervals = createIntervalReader(operand);
     long[] words = Words.readWords(factors, VectorType.FLOAT8);
     return Words.createIntervals(
         words.length,
         Words.uniteNulls(operand, factors),
-        row -> {
-          double factor = Double.longBitsToDouble(words[row]);
-          return isDivision
-              ? intervals.apply(row).divide(factor)
-              : intervals.apply(row).multiply(factor);
-        });
+        row -> scaling.scaleInterval(intervals.apply(row), Double.longBitsToDouble(words[row])));
   }
 
   /** Parses a constant such as {@code 1 mon}, which does not fit into a word, only once. */

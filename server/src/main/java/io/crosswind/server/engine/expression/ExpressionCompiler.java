@@ -21,8 +21,11 @@ import java.util.function.UnaryOperator;
  * Compiles scalars that {@link JavaSupport} accepts.
  *
  * @param layout the variable in each column of the batches that the expressions will read
+ * @param postgresVersion the major version of the private PostgreSQL, whose results Java matches
  */
-public record ExpressionCompiler(List<Scalar.Variable> layout, SessionSettings settings) {
+public record ExpressionCompiler(
+    List<Scalar.Variable> layout, SessionSettings settings, int postgresVersion) {
+  private static final int MIN_INFINITE_INTERVAL_VERSION = 17;
 
   /** Returns the type of the vectors that Java creates for values of {@code type}. */
   public static VectorType getStorageType(ValueType type, SessionSettings settings) {
@@ -120,7 +123,8 @@ public record ExpressionCompiler(List<Scalar.Variable> layout, SessionSettings s
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
           applyBinary(
               isTemporal
-                  ? DateTimeFunctions.createArithmetic(function, call)
+                  ? DateTimeFunctions.createArithmetic(
+                      function, call, postgresVersion >= MIN_INFINITE_INTERVAL_VERSION)
                   : NumberFunctions.createArithmetic(function, call),
               arguments);
       case NEGATE, ABS, ROUND, TRUNCATE, FLOOR, CEILING ->

@@ -46,8 +46,7 @@ public final class Words {
   public static Interval readInterval(ColumnVector intervals, int row) {
     return switch (intervals) {
       case LongVector words -> Interval.unpack(words.getValues()[row]);
-      default ->
-          Interval.parse(Objects.requireNonNull(intervals.toText().getString(row))).checkFinite();
+      default -> Interval.parse(Objects.requireNonNull(intervals.toText().getString(row)));
     };
   }
 

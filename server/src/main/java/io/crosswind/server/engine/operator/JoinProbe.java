@@ -28,6 +28,10 @@ final class JoinProbe {
   private final boolean[] matchedTableRows;
 
   private final boolean needsFirstMatchOnly;
+
+  /** Whether probes only find out which rows of the table have a match. */
+  private final boolean marksTableRowsOnly;
+
   private final Consumer<Pairs> pairFinder;
 
   JoinProbe(
@@ -46,10 +50,16 @@ final class JoinProbe {
     matchedTableRows =
         new boolean[returnsRowsAlone(outputs, isTableLeft) ? table.rows.rowCount() : 0];
     needsFirstMatchOnly = !outputs.contains(Output.PAIRS) && matchedTableRows.length == 0;
+    marksTableRowsOnly =
+        !outputs.contains(Output.PAIRS)
+            && !returnsRowsAlone(outputs, !isTableLeft)
+            && matchedTableRows.length > 0;
     RangeCondition range = definition.range();
     pairFinder =
         range == null || table.rows.rowCount() == 0
-            ? this::findEqualPairs
+            ? marksTableRowsOnly && definition.residual() != null
+                ? this::findUnmatchedPairs
+                : this::findEqualPairs
             : createRangeFinder(range);
   }
 
@@ -73,28 +83,56 @@ final class JoinProbe {
   private Consumer<Pairs> createRangeFinder(RangeCondition range) {
     if (range.isPointLeft() == isTableLeft) {
       RangeCondition.SortedPoints points = range.sortPoints(table.rows);
+      int[] skips = new int[marksTableRowsOnly ? points.rows().length : 0];
       return pairs ->
           RangeCondition.findRanges(
               points,
               range.encodeBounds(pairs.batch),
-              (row, tableRows, start, end) -> {
-                for (int index = start;
-                    index < end && (!needsFirstMatchOnly || !pairs.matchedRows[row]);
-                    index++) {
-                  pairs.addPair(row, tableRows[index]);
-                }
-              });
+              (row, tableRows, start, end) ->
+                  pairs.addRange(row, false, tableRows, start, end, skips));
     }
     RangeCondition.Bounds bounds = range.encodeBounds(table.rows);
-    return pairs ->
-        RangeCondition.findRanges(
-            range.sortPoints(pairs.batch),
-            bounds,
-            (tableRow, rows, start, end) -> {
-              for (int index = start; index < end; index++) {
-                pairs.addPair(rows[index], tableRow);
-              }
-            });
+    return pairs -> {
+      int[] skips = new int[needsFirstMatchOnly ? pairs.batch.rowCount() : 0];
+      RangeCondition.findRanges(
+          range.sortPoints(pairs.batch),
+          bounds,
+          (tableRow, rows, start, end) -> pairs.addRange(tableRow, true, rows, start, end, skips));
+    };
+  }
+
+  /**
+   * Pairs each row with the table rows that have no match yet, and unlinks the others from their
+   * chains. Tasks may overwrite each other's links, because each link skips only matched rows.
+   */
+  private void findUnmatchedPairs(Pairs pairs) {
+    Keys keys = Keys.encodeRows(pairs.batch, definition.getKeys(!isTableLeft));
+    long[] codes = keys.computeCodes();
+    int[] rows = new int[codes.length];
+    int[] heads = new int[codes.length];
+    int count = findChains(codes, definition.findNullKeys(pairs.batch, !isTableLeft), rows, heads);
+    for (int index = 0; index < count; index++) {
+      int row = rows[index];
+      for (int tableRow = heads[index] - 1;
+          tableRow >= 0;
+          tableRow = findNextUnmatchedRow(tableRow)) {
+        if (!matchedTableRows[tableRow]
+            && table.codes[tableRow] == codes[row]
+            && table.hasEqualKey(tableRow, keys, row)) {
+          pairs.addPair(row, tableRow);
+        }
+      }
+    }
+  }
+
+  /** Returns -1 at the end of the chain. */
+  private int findNextUnmatchedRow(int tableRow) {
+    int link = table.links[tableRow];
+    while (link != 0 && matchedTableRows[link - 1]) {
+      link = table.links[link - 1];
+      table.links[tableRow] = link;
+    }
+    return link - 1;
   }
 
   /** Walks all rows' chains one link at a time, so that their cache misses overlap. */
@@ -231,6 +269,9 @@ final class JoinProbe {
   private final class Pairs {
     private static final int MIN_CAPACITY = 256;
 
+    /** A row that needs one match tries this many points before all the others. */
+    private static final int FIRST_CHECK_PAIR_COUNT = 32;
+
     final boolean[] matchedRows;
     private final Batch batch;
     private final int maxCount;
@@ -261,6 +302,45 @@ final class JoinProbe {
       rows[count] = row;
       tableRows[count++] = tableRow;
       flushIfFull();
+    }
+
+    /**
+     * Pairs {@code boundsRow} with {@code pointRows[start, end)}, without the rows that need no
+     * further match.
+     *
+     * @param skips for each position, how many matched points are known to follow it; empty if a
+     *     point needs all its matches
+     */
+    void addRange(
+        int boundsRow, boolean areBoundsInTable, int[] pointRows, int start, int end, int[] skips) {
+      boolean[] matchedBounds = areBoundsInTable ? matchedTableRows : matchedRows;
+      boolean[] matchedPoints = areBoundsInTable ? matchedRows : matchedTableRows;
+      boolean stopsAtMatch = areBoundsInTable ? marksTableRowsOnly : needsFirstMatchOnly;
+      for (int index = start; index < end && !(stopsAtMatch && matchedBounds[boundsRow]); index++) {
+        if (skips.length > 0 && matchedPoints[pointRows[index]]) {
+          int lastIndex = index + skips[index];
+          while (lastIndex + 1 < end && matchedPoints[pointRows[lastIndex + 1]]) {
+            lastIndex += 1 + skips[lastIndex + 1];
+          }
+          compressSkips(skips, index, lastIndex);
+          index = lastIndex;
+          continue;
+        }
+        addPair(
+            areBoundsInTable ? pointRows[index] : boundsRow,
+            areBoundsInTable ? boundsRow : pointRows[index]);
+        if (stopsAtMatch && index - start == FIRST_CHECK_PAIR_COUNT) {
+          flush();
+        }
+      }
+    }
+
+    private static void compressSkips(int[] skips, int firstIndex, int lastIndex) {
+      for (int index = firstIndex; index < lastIndex; ) {
+        int nextIndex = index + 1 + skips[index];
+        skips[index] = lastIndex - index;
+        index = nextIndex;
+      }
     }
 
     private void flushIfFull() {

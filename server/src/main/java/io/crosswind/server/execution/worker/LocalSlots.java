@@ -1,5 +1,6 @@
 package io.crosswind.server.execution.worker;
 
+import io.crosswind.server.scheduling.DrainRate;
 import io.crosswind.server.scheduling.SlotScheduler;
 
 /** Queues the stages of one of the node's engines by the same rules as those of a source. */
@@ -28,6 +29,11 @@ public final class LocalSlots {
 
   SlotScheduler.Slot requestSlot(String user, double idleSeconds, long arrivalNanos) {
     return scheduler.requestSlot(user, idleSeconds, 1, arrivalNanos);
+  }
+
+  /** See {@link DrainRate#stallSeconds}. */
+  double getStallSeconds() {
+    return scheduler.getDrainRate().stallSeconds();
   }
 
   /** Call this periodically, so that stages which have turned out long free their slots. */

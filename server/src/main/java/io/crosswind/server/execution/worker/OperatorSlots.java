@@ -86,4 +86,8 @@ final class OperatorSlots {
   void checkRunningStages() {
     slots.checkRunningStages();
   }
+
+  double getStallSeconds() {
+    return streamingPermits.hasSharedPermit() ? 0 : slots.getStallSeconds();
+  }
 }

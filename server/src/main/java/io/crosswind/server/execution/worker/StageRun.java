@@ -40,6 +40,8 @@ final class StageRun {
   /** PostgreSQL reports {@code temp_file_limit} as 53400. */
   private static final Set<String> DISK_LIMIT_SQL_STATES = Set.of(SqlState.DISK_FULL, "53400");
 
+  private static final long MIN_YIELDING_BYTE_COUNT = 128 << 10;
+
   private final Stage stage;
   private final List<TableVersion> tableVersions;
   private final Assignment.QueryContext context;
@@ -254,7 +256,7 @@ final class StageRun {
   /** PostgreSQL can spill the few states that the engine cannot, such as one window partition. */
   private void evaluateRelation(Operation.Evaluate evaluation, List<List<Spool>> inputs) {
     boolean isBlocking = OperatorSlots.hasBlockingOperator(evaluation.relation());
-    if (isBlocking && context.storedAttempt() > 1 && tryEvaluateIsolated(evaluation, inputs)) {
+    if (isBlocking && context.hasLostNode() && tryEvaluateIsolated(evaluation, inputs)) {
       return;
     }
     try {
@@ -357,6 +359,8 @@ final class StageRun {
               stage.inputs(),
               inputs,
               context.settings(),
+              Objects.requireNonNull(services.localDatabase().getCatalog().localProfile())
+                  .majorVersion(),
               collations,
               context.user());
       Runnable action =
@@ -379,8 +383,14 @@ final class StageRun {
     }
   }
 
+  @SuppressWarnings("ThreadPriorityCheck")
   private void appendBatch(Batch batch) {
     output.append(batch);
+    if (Thread.currentThread().isVirtual() && output.getByteCount() > MIN_YIELDING_BYTE_COUNT) {
+      // A reader whose socket always has rows never parks, and would starve the streams that send
+      // them.
+      Thread.yield();
+    }
     if (range.checkRowCount(output.getRowCount())) {
       onChange.handleChange(/* hasFinished= */ false);
     }

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.plan.Site;
+import io.crosswind.server.admission.SiteStalls;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.cluster.GatewayActivity;
 import io.crosswind.server.cluster.Membership;
@@ -135,6 +136,19 @@ public final class Worker implements AutoCloseable {
             .map(ServerActivity::server)
             .collect(Collectors.toSet()),
         ageMillisByServer);
+  }
+
+  public SiteStalls getStalls() {
+    Map<String, Double> secondsByServer = new HashMap<>();
+    if (!executions.isEmpty()) {
+      services
+          .gateway()
+          .listOwnedServers()
+          .forEach(
+              server -> secondsByServer.put(server.server(), server.drainRate().stallSeconds()));
+    }
+    return new SiteStalls(
+        services.localSlots().getStallSeconds(), operatorSlots.getStallSeconds(), secondsByServer);
   }
 
   public boolean isIdle() {

@@ -1,0 +1,13 @@
+# engine-11: `xml::text` lost the XML declaration
+
+**Found by** an independent test of execution on the nodes.
+
+**How it showed.** `WHERE document::text LIKE '%UTF-8%'` matched no row.
+
+**Cause.** Values travelled as their output text, and `xml_out` omits a declaration that the cast keeps.
+
+**Fix.** Stages return `xml` and `xml[]` cast to text, and the result calls the output function. A composite value with an `xml` field still travels as its output text.
+
+**Test.** `cases/node-values.sql` of `CasesTest`.
+
+**Cost.** A result with an `xml` column passes through the private PostgreSQL; not measured.

@@ -1,0 +1,101 @@
+package io.crosswind.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.server.config.NodeConfig;
+import io.crosswind.server.config.TestConfigs;
+import io.crosswind.server.http.ApiClient;
+import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.postgres.TestPostgres;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A query that has lost a node runs its large stages outside the heaps of the other nodes. */
+class StageIsolationTest {
+  private static final String VIEW_SQL =
+      """
+      CREATE FUNCTION wait_for_gate() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
+        WHILE NOT pg_try_advisory_xact_lock_shared(42) LOOP PERFORM pg_sleep(0.05); END LOOP;
+        RETURN true;
+      END $$;
+      CREATE VIEW gated_notes AS
+        SELECT id, repeat(md5(id::text), 16) AS note FROM generate_series(1, 40000) id WHERE (SELECT wait_for_gate());
+      """;
+  private static final String SQL =
+      """
+      SELECT count(previous) FROM (
+        SELECT lag(n.note || c.id::text) OVER (ORDER BY n.id + c.id) AS previous
+        FROM sales.gated_notes n FULL JOIN crm.customers c ON c.id = n.id % 20 + 1) t\
+      """;
+
+  @Test
+  void largeStageRunsInPostgresAfterATakeover() throws Exception {
+    var registry = new SimpleMeterRegistry();
+    Metrics.addRegistry(registry);
+    try (TestCluster cluster = TestCluster.startUnshared(3);
+        var client = new ApiClient(cluster, 2, "root", "")) {
+      cluster.getSource().executeScript("sales", VIEW_SQL);
+      assertThat(client.getPath(client.waitForQuery(client.postSql(SQL)) + "/results").body())
+          .contains("39999");
+      assertThat(registry.counter("crosswind.stage.isolations").count()).isZero();
+
+      // Without its result directory, node 2 hands the query over.
+      Path resultDirectory = cluster.getDataDirectory(2).resolve("results");
+      Files.delete(resultDirectory);
+      Files.createFile(resultDirectory);
+
+      assertThat(client.getPath(client.waitForQuery(client.postSql(SQL)) + "/results").body())
+          .contains("39999");
+      assertThat(registry.counter("crosswind.stage.isolations").count()).isPositive();
+    } finally {
+      Metrics.removeRegistry(registry);
+    }
+  }
+
+  @Test
+  void largeStageRunsInPostgresAfterAWorkerIsKilled(@TempDir Path directory) throws Exception {
+    directory.toFile().setExecutable(true, false);
+    try (var source = new TestPostgres(directory.resolve("source"));
+        PostgresConnection gate = source.openConnection("postgres")) {
+      gate.executeScript(
+          VIEW_SQL
+              + "CREATE TABLE customers AS SELECT generate_series(1, 20) AS id; SELECT pg_advisory_lock(42)");
+      String sections =
+          """
+          sources:
+            - {name: crm, region: r0, url: 'postgresql://reader@127.0.0.1:%1$d/postgres'}
+            - {name: sales, region: r1, url: 'postgresql://reader@127.0.0.1:%1$d/postgres'}
+          """
+              .formatted(source.getPort());
+      List<NodeConfig> nodes = TestConfigs.createConfig(directory, 3, sections).nodes();
+      try (var executor = Executors.newVirtualThreadPerTaskExecutor();
+          var coordinator = NodeProcess.startNode(directory, nodes.get(0));
+          var gateway = NodeProcess.startNode(directory, nodes.get(1));
+          var spare = NodeProcess.startNode(directory, nodes.get(2))) {
+        coordinator.waitUntilQuerySucceeds(
+            "SELECT FROM crosswind.sources WHERE source = 'sales' AND gateway = 'n1'");
+        coordinator.waitUntilQuerySucceeds(
+            "SELECT FROM crm.customers JOIN sales.customers USING (id)");
+        spare.waitUntilQuerySucceeds("SELECT FROM crm.customers JOIN sales.customers USING (id)");
+        Future<List<String>> rows = executor.submit(() -> coordinator.querySortedRows("root", SQL));
+        TestPostgres.waitUntil(() ->
+            source.queryLong("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+                == 1);
+
+        gateway.process().destroyForcibly().onExit().join();
+        gate.executeScript("SELECT pg_advisory_unlock(42)");
+
+        assertThat(rows.get()).containsExactly("39999");
+        assertThat(Files.readString(coordinator.logFile()) + Files.readString(spare.logFile()))
+            .contains("runs in the private PostgreSQL after the loss of a node");
+      }
+    }
+  }
+}
