@@ -43,6 +43,7 @@ final class StageRun {
   private static final long MIN_YIELDING_BYTE_COUNT = 128 << 10;
 
   private final Stage stage;
+  private final StageAssumptions assumptions;
   private final List<TableVersion> tableVersions;
   private final Assignment.QueryContext context;
   private final WorkerServices services;
@@ -73,6 +74,7 @@ final class StageRun {
     this.operatorSlots = operatorSlots;
     number = task.number();
     stage = task.stage();
+    assumptions = task.assumptions();
     tableVersions = task.tableVersions();
     hold = new InputHold(task.maxInputRowCount());
     range = new StageRange(stage.work().expected().rowCount());
@@ -159,7 +161,7 @@ final class StageRun {
       if (assignmentError != null) {
         throw new QueryException(assignmentError);
       }
-      executeOperation(inputs);
+      executeUnderAssumptions(inputs);
       clock.markFinished();
       onChange.handleChange(/* hasFinished= */ true);
       output.finish();
@@ -175,6 +177,18 @@ final class StageRun {
         snapshot.removeStage();
       }
     }
+  }
+
+  /** A mismatch also replaces the error that it may have caused. */
+  private void executeUnderAssumptions(List<List<Spool>> inputs) {
+    assumptions.checkNode(stage.site(), services);
+    try {
+      executeOperation(inputs);
+    } catch (QueryException failure) {
+      assumptions.checkNode(stage.site(), services);
+      throw failure;
+    }
+    assumptions.checkNode(stage.site(), services);
   }
 
   private void executeOperation(List<List<Spool>> inputs) {
@@ -385,6 +399,7 @@ final class StageRun {
 
   @SuppressWarnings("ThreadPriorityCheck")
   private void appendBatch(Batch batch) {
+    assumptions.checkNode(stage.site(), services);
     output.append(batch);
     if (Thread.currentThread().isVirtual() && output.getByteCount() > MIN_YIELDING_BYTE_COUNT) {
       // A reader whose socket always has rows never parks, and would starve the streams that send
