@@ -42,7 +42,7 @@ public final class Types {
       Set.of("numeric", "real", "double precision", "interval", "bpchar", "inet", "macaddr");
   private static final Pattern SERVER_DEPENDENT =
       Pattern.compile(
-          "(record|unknown|void|cstring|any[a-z]*|reg[a-z]+|pg_[a-z_]+|aclitem)(\\[\\])?");
+          "(record|unknown|void|cstring|any[a-z]*|reg[a-z]+|pg_(?!lsn|snapshot)[a-z_]+|aclitem)(\\[\\])?");
 
   private Types() {}
 
@@ -115,6 +115,11 @@ public final class Types {
 
   public static boolean isString(ValueType type) {
     return STRINGS.contains(getBaseName(type));
+  }
+
+  /** The output of {@code xml} and its arrays omits a declaration that a cast to text keeps. */
+  public static boolean isXml(ValueType type) {
+    return getElementType(type).name().equals("xml");
   }
 
   public static boolean isUserDefined(ValueType type) {

@@ -56,7 +56,7 @@ public final class PostgresDialect implements Dialect {
 
   /** Returns the text of an {@link io.crosswind.planner.plan.Operation.LocalSql}. */
   public static String printLocalSql(Relation relation) {
-    return new RelationPrinter(new LocalTarget()).printStatement(relation);
+    return new RelationPrinter(new LocalTarget()).printStage(relation);
   }
 
   /** Returns a statement without inputs for the private PostgreSQL. It has no dummy column. */
@@ -71,10 +71,10 @@ public final class PostgresDialect implements Dialect {
       return last.sql();
     }
     var target = new SourceTarget(catalog, source, inputColumnCounts, number -> "$" + number);
-    String sql = new RelationPrinter(target).printStatement(relation);
+    String sql = new RelationPrinter(target).printStage(relation);
     if (target.hasUnknownSearchPath()) {
       // The second pass qualifies the names that were printed before the view was reached.
-      sql = new RelationPrinter(target).printStatement(relation);
+      sql = new RelationPrinter(target).printStage(relation);
       if (!settings.equals(settings.toPortable())) {
         sql = OutputSettings.wrapStatement(sql, settings);
       }
@@ -88,7 +88,7 @@ public final class PostgresDialect implements Dialect {
       Relation relation, String source, List<Integer> inputColumnCounts) {
     return new RelationPrinter(
             new SourceTarget(catalog, source, inputColumnCounts, KeyedScan::formatPlaceholder))
-        .printStatement(relation);
+        .printStage(relation);
   }
 
   @Override

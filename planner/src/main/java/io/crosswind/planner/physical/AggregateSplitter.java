@@ -108,10 +108,20 @@ final class AggregateSplitter {
     }
     boolean isFloat = type.equals(Types.DOUBLE);
     Scalar sum = mergeSum(call, isFloat ? Scalars.createCast(argument, type) : argument);
-    return new Call(
-        Routine.ofOperator(
-            "/", isFloat ? "float8div" : "interval_div", type.name(), Types.DOUBLE.name()),
-        List.of(sum, Scalars.createCast(mergeCount(call), Types.DOUBLE)),
+    Scalar average =
+        new Call(
+            Routine.ofOperator(
+                "/", isFloat ? "float8div" : "interval_div", type.name(), Types.DOUBLE.name()),
+            List.of(sum, Scalars.createCast(mergeCount(call), Types.DOUBLE)),
+            type);
+    if (!isFloat) {
+      return average;
+    }
+    // PostgreSQL's avg fails if the variance overflows, and so does an avg of the parts' averages.
+    Scalar check = addPartialCall(call, "avg", List.of(argument), type, "avg", type);
+    return new Case(
+        List.of(new Scalar.NullTest(check, true)),
+        List.of(new Constant(null, type), average),
         type);
   }
 

@@ -393,6 +393,12 @@ final class PostgresPlanner {
   }
 
   static boolean isTransportable(Relation relation) {
-    return relation.columns().stream().allMatch(column -> Types.isTransportable(column.type()));
+    // A table's own column has to leave its source. Java moves its text, whatever its type.
+    return relation.columns().stream()
+        .allMatch(column ->
+            Types.isTransportable(column.type())
+                || Relations.contains(
+                    relation,
+                    each -> each instanceof Relation.Scan && each.columns().contains(column)));
   }
 }

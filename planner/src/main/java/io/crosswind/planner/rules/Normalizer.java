@@ -44,7 +44,7 @@ public final class Normalizer {
       normalizer.applyRule(new ArrayJoins(allocator)::expandArrays);
       normalizer.applyRules();
     }
-    return normalizer.relation;
+    return XmlOutput.formatResult(normalizer.relation, allocator);
   }
 
   /** Keeps the columns of {@code subtree}, which may have free variables and common tables. */
