@@ -10,4 +10,6 @@ record with `makeaclitem` printed the roles of a source.
 
 **Test.** `CatalogQueryTest#hidesCommentsLabelsAndStatisticsOfUngrantedTables`.
 
+`PortabilityTest` covers `aclitem`.
+
 **Cost.** A user without all grants cannot join those catalogs with source tables.

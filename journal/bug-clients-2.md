@@ -14,7 +14,9 @@ command tag now follows the implicit commit.
 A transaction reads its own changes through `SchemaOverlay`, which creates them in the private PostgreSQL
 inside the analysis transaction that is rolled back. Taking the schema's write lock for that was rejected,
 because one open transaction would delay every user's analysis; PostgreSQL's locks delay only readers of the
-changed views, and a deadlock is retried.
+changed views.
+Waiting for those locks deadlocked with other users' catalog queries, so the overlay releases its locks and
+starts again when one is not free.
 
 **Test.** `ViewTest#keepsCommittedViewWhileOtherTransactionsChangeItAndRollBack`,
 `ViewTest#rollsBackAllChangesIfCommitConflicts`,
@@ -22,4 +24,4 @@ changed views, and a deadlock is retried.
 
 **Cost.** Until the commit, each statement creates the changed views and their dependents again (not
 measured). Their whole rows have
-the type `record`. Where PostgreSQL makes the second writer wait, the second commit fails.
+the type `record`, and a constant of their row type is refused. Where PostgreSQL makes the second writer wait, the second commit fails.

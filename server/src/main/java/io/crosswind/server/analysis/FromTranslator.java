@@ -164,7 +164,13 @@ record FromTranslator(TreeTranslator translator, Scope scope) {
       for (Scan scan : Relations.listScans(view)) {
         translator.tables.add(scan.table());
       }
-      return Relations.copyWithNewVariables(view, translator.allocator);
+      Relation rows = Relations.copyWithNewVariables(view, translator.allocator);
+      // Only a temporary table can have both a definition and a sample.
+      Template sample = translateSample(entry);
+      if (sample != null && sample.operands().size() > 1) {
+        throw TreeTranslator.refuseFeature("TABLESAMPLE REPEATABLE on a temporary table");
+      }
+      return sample == null ? rows : Relations.filter(rows, List.of(drawRow(sample)));
     }
     translator.tables.add(name);
     List<Attribute> attributes =

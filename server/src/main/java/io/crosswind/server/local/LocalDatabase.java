@@ -246,18 +246,26 @@ public final class LocalDatabase implements AutoCloseable {
     return readSchema(current ->
         current.server.analysisPool.useConnection(
             new CancellationToken(),
-            connection -> {
-              beginOverlay(current, connection, context);
-              return createViewEditor(connection).defineView(name, columns, sql, settings);
-            }));
+            connection ->
+                current.server.beginWithLocks(
+                    connection,
+                    () -> {
+                      createOverlay(current, connection, context);
+                      return createViewEditor(connection).defineView(name, columns, sql, settings);
+                    })));
   }
 
   /** Starts a transaction that has the views of {@code context}. The pool rolls it back. */
   private SchemaOverlay beginOverlay(
       Instance current, PostgresConnection connection, QueryContext context) {
-    connection.execute("BEGIN");
+    return current.server.beginWithLocks(
+        connection, () -> createOverlay(current, connection, context));
+  }
+
+  private SchemaOverlay createOverlay(
+      Instance current, PostgresConnection connection, QueryContext context) {
     var overlay = new SchemaOverlay(current.analyzer, createViewEditor(connection), current.schema);
-    current.server.runCancellingBlockers(connection, () -> overlay.applyViews(context));
+    overlay.applyViews(context);
     return overlay;
   }
 

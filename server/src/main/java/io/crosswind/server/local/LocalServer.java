@@ -3,6 +3,7 @@ package io.crosswind.server.local;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 
 /** One run of the private PostgreSQL: its process, its logical database, logins and connections. */
 final class LocalServer implements AutoCloseable {
@@ -34,6 +37,8 @@ final class LocalServer implements AutoCloseable {
   private static final String DATABASE = "crosswind";
   private static final Duration CRASH_EXIT_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration BLOCKER_CHECK_INTERVAL = Duration.ofMillis(200);
+  private static final Duration LOCK_RETRY_TIMEOUT = Duration.ofSeconds(6);
+  private static final int LOCK_TIMEOUT_MILLIS = 50;
   private static final String CANCEL_BLOCKERS_SQL =
       "SELECT pg_cancel_backend(pid) FROM pg_stat_activity"
           + " WHERE pid = ANY (pg_blocking_pids($1)) AND usename = $2";
@@ -152,7 +157,7 @@ final class LocalServer implements AutoCloseable {
    * Runs {@code action}, which executes DDL on {@code connection}. A catalog query locks the views
    * that it describes, and analyses wait behind the DDL, so a query that blocks it is cancelled.
    */
-  void runCancellingBlockers(PostgresConnection connection, Runnable action) {
+  <T> T runCancellingBlockers(PostgresConnection connection, Supplier<T> action) {
     var completion = new CountDownLatch(1);
     String processId = Integer.toString(connection.getProcessId());
     Thread.startVirtualThread(() -> {
@@ -163,10 +168,36 @@ final class LocalServer implements AutoCloseable {
       }
     });
     try {
-      action.run();
+      return action.get();
     } finally {
       completion.countDown();
     }
+  }
+
+  /**
+   * Begins a transaction on {@code connection} in which {@code action} executes DDL that will not
+   * commit. It starts again whenever a lock is not free, so that it causes no deadlock, and cancels
+   * catalog queries only after {@link #LOCK_RETRY_TIMEOUT}.
+   */
+  <T> T beginWithLocks(PostgresConnection connection, Supplier<T> action) {
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < LOCK_RETRY_TIMEOUT.toNanos()) {
+      try {
+        connection.executeScript("BEGIN; SET LOCAL lock_timeout = " + LOCK_TIMEOUT_MILLIS);
+        T result = action.get();
+        connection.executeScript("SET LOCAL lock_timeout = 0");
+        return result;
+      } catch (QueryException failure) {
+        if (!failure.getError().sqlState().equals(SqlState.LOCK_NOT_AVAILABLE)) {
+          throw failure;
+        }
+        connection.executeScript("ROLLBACK");
+        Uninterruptibles.sleepUninterruptibly(
+            Duration.ofMillis(ThreadLocalRandom.current().nextInt(LOCK_TIMEOUT_MILLIS)));
+      }
+    }
+    connection.executeScript("BEGIN");
+    return runCancellingBlockers(connection, action);
   }
 
   @Override
@@ -183,7 +214,6 @@ final class LocalServer implements AutoCloseable {
     return ImmutableMap.<String, String>builder()
         .put("max_connections", Integer.toString(connectionCount))
         .put("max_locks_per_transaction", "512")
-        .put("deadlock_timeout", "100ms")
         .put("shared_buffers", "256MB")
         .put("work_mem", "64MB")
         .put("temp_file_limit", Math.min(options.maxTempBytes() >> 10, Integer.MAX_VALUE) + "kB")

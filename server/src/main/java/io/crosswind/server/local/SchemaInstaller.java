@@ -123,10 +123,7 @@ final class SchemaInstaller {
     SchemaOverlay.retryAfterDeadlock(() ->
         server.ownerPool.useConnection(
             new CancellationToken(),
-            connection -> {
-              server.runCancellingBlockers(connection, () -> connection.execute(sql));
-              return true;
-            }));
+            connection -> server.runCancellingBlockers(connection, () -> connection.execute(sql))));
   }
 
   /** Shows the sources' row counts as {@code reltuples}, which browsing tools read. */
@@ -199,12 +196,13 @@ final class SchemaInstaller {
       SchemaOverlay.retryAfterDeadlock(() ->
           server.analysisPool.useConnection(
               new CancellationToken(),
-              connection -> {
-                server.runCancellingBlockers(
-                    connection,
-                    () -> commitView(new ViewEditor(connection, viewSettings), definition, schema));
-                return true;
-              }));
+              connection ->
+                  server.runCancellingBlockers(
+                      connection,
+                      () -> {
+                        commitView(new ViewEditor(connection, viewSettings), definition, schema);
+                        return true;
+                      })));
     } catch (UnavailableRelationException failure) {
       throw failure.toQueryException(_ -> true);
     }

@@ -204,7 +204,8 @@ final class SchemaOverlay {
       createdViews.put(name, new CreatedView(view, sql));
     } catch (QueryException failure) {
       if (failure.getError().kind() != QueryError.Kind.PERMANENT
-          || failure.getError().sqlState().equals(DEADLOCK_DETECTED)) {
+          || Set.of(DEADLOCK_DETECTED, SqlState.LOCK_NOT_AVAILABLE)
+              .contains(failure.getError().sqlState())) {
         throw failure;
       }
       editor.connection().execute("ROLLBACK TO creation");

@@ -112,6 +112,7 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
             .map(input -> new ViewDefinition.Input(input, listNames(readColumns(input))))
             .toList();
     String deparsedSql = deparseView(quotedName);
+    connection.execute("SAVEPOINT comparison");
     try {
       if (listResolvedNames(deparsedSql, defaultSettings).equals(expectedNames)) {
         return new ViewDefinition(name, deparsedSql, inputs, null);
@@ -120,6 +121,7 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
       if (!failure.getError().sqlState().startsWith("42")) {
         throw failure;
       }
+      connection.execute("ROLLBACK TO comparison");
     }
     if (AnalysisCache.mayHaveRelativeTime(sql)) {
       throw new QueryException(

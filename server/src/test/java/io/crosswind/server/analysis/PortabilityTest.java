@@ -54,6 +54,7 @@ class PortabilityTest {
           t = 'é'; same locale version zone
           t LIKE 'x%'; same locale version zone
           t < 'x'; same version zone
+          ROW(makeaclitem(id::oid, 10, 'SELECT', false))::text; ``
           lower(t); same version zone
           t COLLATE "C" < 'x'; same locale version zone
           t COLLATE caseless = 'x'; ``

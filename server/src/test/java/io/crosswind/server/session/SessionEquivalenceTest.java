@@ -3,10 +3,12 @@ package io.crosswind.server.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.io.CountingOutputStream;
 import com.google.common.io.Resources;
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -163,16 +165,18 @@ class SessionEquivalenceTest {
     }
   }
 
+  /** Each element has 2 bytes of text and 12 in binary format. */
   @Test
-  void printsNoRoleOfSource() throws SQLException {
-    long oid = cluster.getSource().queryLong("SELECT 'reader'::regrole::oid");
+  void sendsBinaryValueOfMoreThanHalfTheRowLimit() throws Exception {
     try (Connection node = cluster.connect(0, "ana")) {
-      assertThat(
-              describeOutcome(
-                  node,
-                  "SELECT FROM customers WHERE ROW(makeaclitem((id + %d)::oid, 10, 'SELECT', false))::text LIKE '(reader=%%'"
-                      .formatted(oid - 1)))
-          .isEqualTo("[]");
+      var output = new CountingOutputStream(OutputStream.nullOutputStream());
+
+      node.unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyOut("COPY (SELECT array_fill(1::bigint, '{6000000}')) TO STDOUT BINARY", output);
+
+      int framingByteCount = 47;
+      assertThat(output.getCount()).isEqualTo(72_000_000 + framingByteCount);
     }
   }
 

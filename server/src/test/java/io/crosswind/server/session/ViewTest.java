@@ -228,6 +228,29 @@ class ViewTest {
     }
   }
 
+  @Test
+  void analyzesUncommittedViewsWithoutFailingCatalogQueries() throws Exception {
+    try (Connection writer = CLUSTER.connect(0, "root");
+        Connection browser = CLUSTER.connect(0, "root")) {
+      executeSql(writer, "CREATE VIEW team_a AS SELECT 1 AS n; CREATE VIEW team_b AS TABLE team_a");
+      executeSql(writer, "BEGIN; CREATE OR REPLACE VIEW team_a AS SELECT 2 AS n");
+      // It locks the views in the reverse of the writer's order.
+      var failure =
+          CompletableFuture.supplyAsync(() ->
+              describeFailure(
+                  browser,
+                  "SELECT pg_get_viewdef('team_b'), pg_sleep(0.5), pg_get_viewdef('team_a')"));
+
+      while (!failure.isDone()) {
+        assertThat(queryRows(writer, "TABLE team_b")).containsExactly("2");
+      }
+
+      executeSql(writer, "ROLLBACK");
+      executeSql(writer, "DROP VIEW team_a CASCADE");
+      assertThat(failure.join()).isEmpty();
+    }
+  }
+
   private static void executeSql(Connection connection, String sql) throws SQLException {
     try (var statement = connection.createStatement()) {
       statement.execute(sql);

@@ -235,3 +235,7 @@ BEGIN
 CREATE VIEW dated AS SELECT date '2026-01-01' AS day
 CREATE TEMP TABLE date AS SELECT 1 AS a
 SELECT * FROM dated, date
+
+-- A temporary table can be sampled.
+CREATE TEMP TABLE t AS TABLE staff
+SELECT (SELECT count(*) FROM t TABLESAMPLE BERNOULLI (0)), count(*) FROM t TABLESAMPLE SYSTEM (100)
