@@ -51,6 +51,8 @@ public final class SystemCatalog {
   private static final String CONSTANTS_SQL =
       "SELECT pg_crosswind.print_expression(node, 0) FROM unnest($1::text[]) node";
   private static final String TYPE_SQL = "SELECT format_type($1, $2)";
+  private static final String TYPE_COLLATION_SQL =
+      "SELECT EXISTS (SELECT FROM pg_type WHERE oid = $1 AND typcollation NOT IN (0, 100))";
   private static final String TYPE_PROPERTIES_SQL =
       """
       SELECT typcollation <> 0, format_type(nullif(typbasetype, 0), typtypmod), typrelid
@@ -118,9 +120,14 @@ public final class SystemCatalog {
 
   /** {@code collationOid} is 0 for no collation. */
   public ValueType getType(long typeOid, int modifier, long collationOid) {
+    // Without a name, the value would get its type's collation in a stage's input.
+    boolean overridesTypeCollation =
+        collationOid == DEFAULT_COLLATION_OID
+            && this.<Boolean>lookUp(
+                rows -> rows.getFirst().getBoolean(0), TYPE_COLLATION_SQL, typeOid);
     return new ValueType(
         this.<String>lookUp(rows -> rows.getFirst().getString(0), TYPE_SQL, typeOid, modifier),
-        findCollation(collationOid));
+        overridesTypeCollation ? "pg_catalog.\"default\"" : findCollation(collationOid));
   }
 
   /** Returns null for the default collation and for none. */

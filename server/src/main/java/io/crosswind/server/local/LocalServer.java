@@ -72,6 +72,7 @@ final class LocalServer implements AutoCloseable {
                 options.binaryDirectory(), PostgresInstallation::findBinaryDirectory),
             options.directory(),
             createServerSettings(options));
+    memoryMonitor.limitTemporaryFiles(process.getDataDirectory(), options.maxTempBytes());
     ownerPool = createPool(PostgresProcess.SUPERUSER, 1, Map.of("lock_timeout", "10s"));
     lookupPool = createPool(PostgresProcess.SUPERUSER, LOOKUP_SLOT_COUNT, Map.of());
     analysisPool =

@@ -192,13 +192,15 @@ class AnalysisCacheTest {
     double initialHitCount = countHits();
     for (String user : List.of("ann", "bob", "cy")) {
       assertThat(database.analyzeQuery(sql, List.of(), SETTINGS, user).relation().toString())
-          .contains("text=" + user + ",", "text=1, type=ValueType[name=integer");
+          .contains(
+              "Constant[" + user.length() + ":" + user + ",",
+              "Constant[1:1, ValueType[name=integer");
     }
     assertThat(countHits()).isEqualTo(initialHitCount + 1);
     try {
       installTable(List.of("i text"));
       assertThat(database.analyzeQuery(sql, List.of(), SETTINGS, "ann").relation().toString())
-          .contains("text=1, type=ValueType[name=text");
+          .contains("Constant[1:1, ValueType[name=text");
     } finally {
       installTable(COLUMNS);
     }
@@ -210,10 +212,10 @@ class AnalysisCacheTest {
     double initialHitCount = countHits();
     for (int round = 0; round < 3; round++) {
       assertThat(database.analyzeQuery(sql, List.of(), SETTINGS, "ann").relation().toString())
-          .contains("schema=public, name=shadowed", "text=1, type=ValueType[name=integer");
+          .contains("schema=public, name=shadowed", "Constant[1:1, ValueType[name=integer");
       assertThat(
               database.analyzeQuery(sql, List.of(), EUROPEAN_SETTINGS, "ann").relation().toString())
-          .contains("schema=crm, name=shadowed", "text=1, type=ValueType[name=text");
+          .contains("schema=crm, name=shadowed", "Constant[1:1, ValueType[name=text");
     }
     assertThat(countHits()).isEqualTo(initialHitCount + 2);
   }

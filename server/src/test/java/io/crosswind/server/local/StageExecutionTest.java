@@ -93,6 +93,23 @@ class StageExecutionTest {
   }
 
   @Test
+  void rowsWiderThanAPageSurviveTables() {
+    List<String> types = List.of("text", "character(3)", "integer[]", "name", "uuid");
+    List<String> values = Arrays.asList("a\t\\N\r\n\"{,}é", "x  ", "{{1,NULL}}", "NULL", null);
+    Input input =
+        createInput(
+            List.of(),
+            Collections.nCopies(200, types).stream().flatMap(List::stream).toArray(String[]::new));
+    List<List<String>> rows =
+        Collections.nCopies(
+            1_000, Collections.nCopies(200, values).stream().flatMap(List::stream).toList());
+
+    assertThat(
+            executeStage("SELECT * FROM @0 t", List.of(input), createSpool(directory, 1_000, rows)))
+        .isEqualTo(rows);
+  }
+
+  @Test
   void countsRowsWithoutColumns() {
     Spool spool = createSpool(directory, 0, Collections.nCopies(7, List.of()));
     assertThat(executeStage("SELECT count(*) FROM @0 t", List.of(createInput(List.of())), spool))
