@@ -6,7 +6,7 @@
 
 **Cause.** Only a count of 10,000 entries caused a snapshot, and 1,000 entries stayed after it.
 
-**Fix.** 32 MiB of entries cause one too, or twice the last snapshot if that is more. 20 entries stay, besides the rest of their segment.
+**Fix.** 32 MiB of entries cause one too, or twice the last snapshot if that is more. 100 entries stay, besides the rest of their segment.
 
 **Test.** `LogRecoveryTest.compactsLargeEntriesAndSyncsTheSnapshotAsSoonAsAVoterReturns`.
 

@@ -162,7 +162,7 @@ public final class Cluster implements AutoCloseable {
     startLeaderTask(
         "log-maintenance",
         raft -> {
-          leaderTasks.expireQueries(raft.leaderTerm());
+          leaderTasks.expireQueries();
           leaderTasks.reconcileVoters(raft.voters());
           leaderTasks.moveLeadership(raft.voters());
         });

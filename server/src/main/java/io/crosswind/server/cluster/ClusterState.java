@@ -30,7 +30,8 @@ final class ClusterState implements ReplicatedState {
       GatewayTable gateways,
       int queryCount,
       @Nullable ViewTable views,
-      List<ViewOutcome> viewOutcomes) {}
+      List<ViewOutcome> viewOutcomes,
+      List<UploadTable.Upload> uploads) {}
 
   private record ViewOutcome(long transactionId, Command.Outcome outcome) {}
 
@@ -38,7 +39,12 @@ final class ClusterState implements ReplicatedState {
   private final QueryTable queries;
   private final Runnable onChange;
   private final SequencedMap<Long, ViewOutcome> viewOutcomes = new LinkedHashMap<>();
+  private final UploadTable uploads = new UploadTable();
   private long clockMillis;
+
+  /** When this process last saw the clock change. It is not replicated. */
+  private long clockChangeNanos = System.nanoTime();
+
   private volatile GatewayTable gateways = GatewayTable.EMPTY;
   private volatile ViewTable views = ViewTable.EMPTY;
 
@@ -70,6 +76,12 @@ final class ClusterState implements ReplicatedState {
     return queries
         .findQuery(id)
         .map(query -> Duration.ofMillis(clockMillis - query.finishedClockMillis()));
+  }
+
+  /** Returns whether anything can expire, and the clock has not changed for {@code interval}. */
+  synchronized boolean isClockDue(Duration interval) {
+    return System.nanoTime() - clockChangeNanos >= interval.toNanos()
+        && (countQueries() > 0 || !uploads.listUploads().isEmpty());
   }
 
   synchronized int countQueries() {
@@ -116,9 +128,13 @@ final class ClusterState implements ReplicatedState {
 
   @Override
   public byte[] applyCommand(byte[] command) {
+    return RecordCodec.encodeValue(Command.Result.class, executeEntry(command));
+  }
+
+  private Command.Result executeEntry(byte[] command) {
     Entry entry = RecordCodec.decodeStored(Entry.class, command);
     checkVersion(entry.formatVersion());
-    return RecordCodec.encodeValue(Command.Result.class, executeCommand(entry.command()));
+    return executeCommand(entry.command());
   }
 
   synchronized Command.Result executeCommand(Command command) {
@@ -138,6 +154,12 @@ final class ClusterState implements ReplicatedState {
       case Command.Resubmit resubmit -> resubmitKey(resubmit.key()).orElse(Command.Result.of(true));
       case Command.ReplaceView replace -> Command.Result.of(replaceView(replace));
       case Command.ChangeViews change -> createViewResult(changeViewsOnce(change.transaction()));
+      case Command.AppendPart part -> {
+        uploads.appendPart(part, clockMillis);
+        yield Command.Result.of(true);
+      }
+      case Command.ExecuteParts parts ->
+          uploads.executeParts(parts, clockMillis, this::executeEntry);
       case Command.Barrier _ -> createViewResult(Command.Outcome.ACCEPTED);
       case Command.Batch(List<Command> commands) ->
           Command.Result.ofBatch(commands.stream().map(this::executeCommand).toList());
@@ -153,7 +175,8 @@ final class ClusterState implements ReplicatedState {
             gateways,
             queries.countQueries(),
             views,
-            List.copyOf(viewOutcomes.values()));
+            List.copyOf(viewOutcomes.values()),
+            uploads.listUploads());
     QueryTable.Capture capture = queries.captureQueries();
     return new SnapshotWriter() {
       @Override
@@ -179,6 +202,7 @@ final class ClusterState implements ReplicatedState {
     clockMillis = header.clockMillis();
     gateways = header.gateways();
     views = Objects.requireNonNullElse(header.views(), ViewTable.EMPTY);
+    header.uploads().forEach(uploads::putUpload);
     header.viewOutcomes().forEach(outcome -> viewOutcomes.put(outcome.transactionId(), outcome));
     for (int index = 0; index < header.queryCount(); index++) {
       queries.putQuery(readRecord(input, LoggedQuery.class));
@@ -194,6 +218,8 @@ final class ClusterState implements ReplicatedState {
   public synchronized void clear() {
     queries.clear();
     viewOutcomes.clear();
+    uploads.clear();
+    clockChangeNanos = System.nanoTime();
     clockMillis = 0;
     views = ViewTable.EMPTY;
     gateways = GatewayTable.EMPTY;
@@ -280,6 +306,8 @@ final class ClusterState implements ReplicatedState {
 
   private boolean advanceClock(Command.AdvanceClock advance) {
     clockMillis = Math.max(clockMillis, advance.clockMillis());
+    clockChangeNanos = System.nanoTime();
+    uploads.removeExpired(clockMillis);
     queries.removeFinishedBefore(clockMillis - advance.retentionMillis());
     return true;
   }

@@ -80,10 +80,18 @@ sealed interface Command {
   /** A repetition has the outcome of the first command with the transaction's ID. */
   record ChangeViews(ViewTransaction transaction) implements Command {}
 
+  /** One piece of a command that would delay every later entry if it were a single entry. */
+  record AppendPart(long uploadId, int index, byte[] bytes) implements Command {}
+
+  /** Executes the command that the parts encode. A repetition has the same result. */
+  record ExecuteParts(long uploadId, int partCount) implements Command {}
+
   enum Outcome {
     ACCEPTED,
     REJECTED,
-    LIMIT_EXCEEDED
+    LIMIT_EXCEEDED,
+    /** The parts of an {@link ExecuteParts} have expired. */
+    PARTS_MISSING
   }
 
   /**
@@ -100,7 +108,11 @@ sealed interface Command {
       List<Result> batchResults,
       long viewTableVersion) {
     static Result of(boolean isAccepted) {
-      return new Result(isAccepted ? Outcome.ACCEPTED : Outcome.REJECTED, null, List.of(), 0);
+      return of(isAccepted ? Outcome.ACCEPTED : Outcome.REJECTED);
+    }
+
+    static Result of(Outcome outcome) {
+      return new Result(outcome, null, List.of(), 0);
     }
 
     static Result ofBatch(List<Result> results) {

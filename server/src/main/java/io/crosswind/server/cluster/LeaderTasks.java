@@ -32,8 +32,6 @@ final class LeaderTasks {
   private final LeaderPlacement placement;
   private Optional<String> preferredLeader = Optional.empty();
   private long preferredSinceNanos;
-  private long clockTerm;
-  private long clockNanos;
   private long nextTransferNanos = System.nanoTime();
 
   LeaderTasks(
@@ -49,14 +47,9 @@ final class LeaderTasks {
     this.placement = placement;
   }
 
-  void expireQueries(long leaderTerm) {
-    long nowNanos = System.nanoTime();
-    if (leaderTerm != clockTerm || state.countQueries() == 0) {
-      clockTerm = leaderTerm;
-      clockNanos = nowNanos;
-    } else if (nowNanos - clockNanos >= CLOCK_INTERVAL.toNanos()) {
+  void expireQueries() {
+    if (state.isClockDue(CLOCK_INTERVAL)) {
       // One interval at a time keeps a query that finished during a long stall from expiring early.
-      clockNanos = nowNanos;
       Duration retention =
           EXTRA_REPORT_RETENTION.plusSeconds(
               membership.getConfig().limits().resultRetentionSeconds());

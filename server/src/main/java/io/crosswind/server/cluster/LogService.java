@@ -77,12 +77,6 @@ final class LogService {
   /** Blocks until the command is applied. Throws a refusal unless this node is the leader. */
   Command.Result commitCommand(Command command) {
     byte[] bytes = ClusterState.encodeCommand(command);
-    if (bytes.length > RaftVoter.MAX_COMMAND_BYTE_COUNT) {
-      throw new QueryException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a query log entry is limited to %d bytes, got %d"
-              .formatted(RaftVoter.MAX_COMMAND_BYTE_COUNT, bytes.length));
-    }
     try {
       return RecordCodec.decodeValue(Command.Result.class, voter.commitCommand(bytes));
     } catch (IOException failure) {
@@ -116,7 +110,22 @@ final class LogService {
       commitCommand(Command.Barrier.create());
       query = state.findQuery(id);
     }
-    return new Queries(query.map(LoggedQuery::expandQuery).stream().toList());
+    return new Queries(query.map(LogService::expandWithoutParameters).stream().toList());
+  }
+
+  /** Only a takeover needs the parameters, which may have megabytes. */
+  private static SavedQuery expandWithoutParameters(LoggedQuery logged) {
+    SavedQuery query = logged.expandQuery();
+    return logged.isFinished()
+        ? query
+        : new SavedQuery(
+            query.report(),
+            query.settings(),
+            query.isStored(),
+            query.idempotencyKey(),
+            List.of(),
+            List.of(),
+            query.timeoutMillis());
   }
 
   private Listing listReports(ListRecent request) {

@@ -2,6 +2,8 @@ package io.crosswind.server.cluster;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
@@ -29,6 +31,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -50,6 +53,8 @@ final class ReplicatedQueryLog implements QueryLog {
   /** Long enough for a leader's failure to be detected and another to be elected. */
   private static final Duration ELECTION_GRACE = Duration.ofSeconds(5);
 
+  private static final int MAX_COMMAND_BYTE_COUNT = 3 << 20;
+  private static final int MAX_PART_BYTE_COUNT = 96 << 10;
   private static final int MAX_OVERDUE_COMMAND_COUNT = 8;
   private static final Duration CACHE_RETENTION = Duration.ofMinutes(1);
   private static final int MAX_CACHED_CHARACTER_COUNT = 8 << 20;
@@ -59,7 +64,7 @@ final class ReplicatedQueryLog implements QueryLog {
   private final GossipMembership membership;
   private final ClusterState localState;
   private final CommandBatcher batcher =
-      new CommandBatcher(batch -> commitCommand(batch, CALL_TIMEOUT, createElectionWait()));
+      new CommandBatcher(batch -> commitCommand(batch, CALL_TIMEOUT, this::createElectionWait));
   private final Timer saveTimer = Metrics.timer("crosswind.query_log.save");
   private final Map<String, CompletableFuture<SavedQuery>> unfinishedSaves =
       new ConcurrentHashMap<>();
@@ -292,10 +297,8 @@ final class ReplicatedQueryLog implements QueryLog {
    */
   Command.Result commitTransaction(Command.ChangeViews command) {
     checkAvailability();
-    long deadlineNanos = System.nanoTime() + TRANSACTION_TIMEOUT.toNanos();
     try {
-      return commitCommand(
-          command, CALL_TIMEOUT, () -> !isClosed && System.nanoTime() - deadlineNanos < 0);
+      return commitCommand(command, CALL_TIMEOUT, this::createTransactionWait);
     } catch (QueryException failure) {
       throw isRetryable(failure.getError())
           ? new QueryException(
@@ -411,14 +414,44 @@ final class ReplicatedQueryLog implements QueryLog {
     } catch (QueryException failure) {
       overdueCommandCount.incrementAndGet();
       try {
-        return commitCommand(command, OVERDUE_CALL_TIMEOUT, () -> !isClosed);
+        return commitCommand(command, OVERDUE_CALL_TIMEOUT, () -> () -> !isClosed);
       } finally {
         overdueCommandCount.decrementAndGet();
       }
     }
   }
 
+  /** {@code retryConditions} returns the condition for each log entry. */
   private Command.Result commitCommand(
+      Command command, Duration callTimeout, Supplier<BooleanSupplier> retryConditions) {
+    byte[] bytes = ClusterState.encodeCommand(command);
+    if (bytes.length <= MAX_PART_BYTE_COUNT) {
+      return commitEntry(command, callTimeout, retryConditions.get());
+    }
+    if (bytes.length > MAX_COMMAND_BYTE_COUNT) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a query log entry is limited to %d bytes, got %d"
+              .formatted(MAX_COMMAND_BYTE_COUNT, bytes.length));
+    }
+    List<List<Byte>> parts = Lists.partition(Bytes.asList(bytes), MAX_PART_BYTE_COUNT);
+    Command.Result result;
+    do {
+      long uploadId = ThreadLocalRandom.current().nextLong();
+      for (int index = 0; index < parts.size(); index++) {
+        commitEntry(
+            new Command.AppendPart(uploadId, index, Bytes.toArray(parts.get(index))),
+            callTimeout,
+            retryConditions.get());
+      }
+      result =
+          commitEntry(
+              new Command.ExecuteParts(uploadId, parts.size()), callTimeout, retryConditions.get());
+    } while (result.outcome() == Command.Outcome.PARTS_MISSING);
+    return result;
+  }
+
+  private Command.Result commitEntry(
       Command command, Duration callTimeout, BooleanSupplier shouldRetry) {
     return callLeader(
         new LogService.Commit(command, getLocalIncarnation()),
@@ -478,6 +511,11 @@ final class ReplicatedQueryLog implements QueryLog {
   private BooleanSupplier createElectionWait() {
     long deadlineNanos = System.nanoTime() + ELECTION_GRACE.toNanos();
     return () -> hasQuorum() && System.nanoTime() < deadlineNanos;
+  }
+
+  private BooleanSupplier createTransactionWait() {
+    long deadlineNanos = System.nanoTime() + TRANSACTION_TIMEOUT.toNanos();
+    return () -> !isClosed && System.nanoTime() - deadlineNanos < 0;
   }
 
   private long getLocalIncarnation() {

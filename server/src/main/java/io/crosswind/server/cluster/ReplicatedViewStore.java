@@ -21,6 +21,7 @@ record ReplicatedViewStore(ReplicatedQueryLog log, GossipMembership membership)
               "another session has changed one of these views or their dependents: "
                   + String.join(", ", new TreeSet<>(transaction.expectedVersions().keySet())));
       case LIMIT_EXCEEDED -> throw ViewTable.createLimitError();
+      case PARTS_MISSING -> throw new IllegalStateException("the log repeats expired uploads");
       case ACCEPTED -> {
         try {
           updateCopy(result.viewTableVersion());

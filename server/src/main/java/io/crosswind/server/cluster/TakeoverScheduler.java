@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 final class TakeoverScheduler {
   private static final Logger LOGGER = LoggerFactory.getLogger(TakeoverScheduler.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final long MIN_BYTES_PER_SECOND = 50_000;
 
   /** Keeps one log entry below the size at which appends are no longer pipelined. */
   private static final int MAX_BATCH_CLAIM_COUNT = 600;
@@ -154,7 +155,11 @@ final class TakeoverScheduler {
     Takeover takeover = new Takeover(query.expandQuery(), query.ownerIncarnation());
     var _ =
         exchange
-            .call(report.node(), takeover, Boolean.class, CALL_TIMEOUT)
+            .call(
+                report.node(),
+                takeover,
+                Boolean.class,
+                CALL_TIMEOUT.plusSeconds(query.summary().countCharacters() / MIN_BYTES_PER_SECOND))
             .whenComplete((isAccepted, failure) -> {
               if (failure == null && isAccepted) {
                 deliveredAttempts.put(report.id(), report.attempt());

@@ -81,18 +81,22 @@ final class ResultReplicator {
       return Optional.empty();
     }
     String problem = "no other node is alive";
+    String sqlState = SqlState.CANNOT_CONNECT_NOW;
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       for (String node : listTargets()) {
         try {
           return Optional.of(new ResultUpload(exchange, node, name, file).finish(age));
         } catch (QueryException failure) {
           problem = failure.getError().message();
+          sqlState =
+              failure.getError().sqlState().equals(SqlState.DISK_FULL)
+                  ? SqlState.DISK_FULL
+                  : SqlState.CANNOT_CONNECT_NOW;
         }
       }
       Uninterruptibles.sleepUninterruptibly(ROUND_DELAY);
     }
-    throw new QueryException(
-        SqlState.CANNOT_CONNECT_NOW, "cannot store a second copy of the result: " + problem);
+    throw new QueryException(sqlState, "cannot store a second copy of the result: " + problem);
   }
 
   /** Starts to copy a file that is still being written; empty if no other node is alive. */

@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -229,6 +230,27 @@ class ClusterStateTest {
     assertThat(state.listRecentReports("bob", 1))
         .extracting(QueryReport::id)
         .containsExactly("other");
+  }
+
+  @Test
+  void executesRepeatedPartsOnceAcrossSnapshots() throws IOException {
+    byte[] bytes = ClusterState.encodeCommand(new Command.Claim("q0", 2, "n1", 8));
+    ClusterState state = createState();
+    state.executeCommand(new Command.Save(createQuery("q0", "n0", null), 7));
+    for (Command command :
+        List.of(
+            new Command.AppendPart(1, 0, Arrays.copyOf(bytes, 5)),
+            new Command.AppendPart(1, 1, Arrays.copyOfRange(bytes, 5, bytes.length)),
+            new Command.ExecuteParts(1, 2))) {
+      assertThat(state.executeCommand(command).isAccepted()).isTrue();
+      state = copyThroughSnapshot(state);
+      assertThat(state.executeCommand(command).isAccepted()).isTrue();
+    }
+    assertThat(state.findQuery("q0").orElseThrow().getReport().attempt()).isEqualTo(2);
+
+    state.executeCommand(new Command.AdvanceClock(120_000, 1_000));
+    assertThat(state.executeCommand(new Command.ExecuteParts(1, 2)).outcome())
+        .isEqualTo(Command.Outcome.PARTS_MISSING);
   }
 
   private static void saveFinishedQuery(ClusterState state, String id, String user, String sql) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.cluster.raft.LogPosition;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -296,6 +298,45 @@ class ClusterTest {
           .until(() -> membership.findGateway("crm").equals(Optional.of("n0")));
       ageMillis.set(0);
       awaitGateway(gateway, "n1");
+    }
+  }
+
+  @Test
+  void savesLargeParametersInSmallEntriesAndPassesThemToATakeover() throws IOException {
+    try (var cluster =
+        new TestCluster(directory, TestConfigs.createConfig(directory, 3, "sources: []"))) {
+      SavedQuery query = createQuery("q", "n2", null);
+      List<String> values = new Random(1).longs(100_000).mapToObj(Long::toString).toList();
+      cluster
+          .getLog("n2")
+          .saveQuery(
+              new SavedQuery(query.report(), query.settings(), true, null, List.of(), values, 0))
+          .join();
+      var membership = (GossipMembership) cluster.getNode("n0").cluster().getMembership();
+      await().atMost(TIMEOUT).until(() -> membership.getHighestCommittedIndex() > 20);
+
+      cluster.stopNode("n2");
+      await().atMost(TIMEOUT).until(() -> !cluster.listTakeovers().isEmpty());
+      assertThat(cluster.listTakeovers().getFirst().parameterValues()).isEqualTo(values);
+    }
+  }
+
+  @Test
+  void advancesTheLogClockAlthoughNoLeaderLastsAMinute() throws IOException {
+    try (var cluster =
+        new TestCluster(directory, TestConfigs.createConfig(directory, 3, "sources: []"))) {
+      saveQueries(cluster, "q", 1);
+      QueryReport report = createReport("q0", "n0", 1, QueryState.SUCCEEDED);
+      Duration initialAge = cluster.getLog("n0").measureAge(report);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(45));
+      String leader = cluster.getNode("n0").cluster().findLeader().orElseThrow();
+      QueryLog log = cluster.getLog(leader.equals("n0") ? "n1" : "n0");
+      cluster.stopNode(leader);
+
+      await()
+          .atMost(Duration.ofSeconds(55))
+          .ignoreExceptions()
+          .until(() -> log.measureAge(report).compareTo(initialAge) > 0);
     }
   }
 

@@ -2,8 +2,10 @@ package io.crosswind.server.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
-import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.common.graph.Traverser;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors;
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -12,7 +14,6 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,12 +29,12 @@ class WireSchemaTest {
   private static final Path RELEASED_SCHEMA = Path.of("src", "test", "resources", "released.proto");
   private static final List<String> STORED_ROOT_TYPES =
       List.of(
-          "cluster.ClusterState$Entry",
-          "cluster.ClusterState$SnapshotHeader",
-          "cluster.LoggedQuery",
-          "cluster.LoggedQuery$Stages",
-          "results.ResultFile$Index",
-          "results.ResultFile$Page");
+          "server_cluster_ClusterState_Entry",
+          "server_cluster_ClusterState_SnapshotHeader",
+          "server_cluster_LoggedQuery",
+          "server_cluster_LoggedQuery_Stages",
+          "server_results_ResultFile_Index",
+          "server_results_ResultFile_Page");
 
   @Test
   void currentSchemaIsValidAndExtendsTheReleasedOne() throws Exception {
@@ -52,10 +53,15 @@ class WireSchemaTest {
     }
 
     String releasedText = Files.readString(RELEASED_SCHEMA);
+    assertThat(listStoredMessages(releasedText))
+        .contains(
+            "server_query_StageReport",
+            "planner_error_QueryError_Kind",
+            "server_cluster_SavedView");
     Predicate<String> isFrozen =
         releasedText.lines().anyMatch(ProtoFile.PROTOCOL_VERSION_LINE::equals)
             ? _ -> true
-            : listStoredMessages()::contains;
+            : listStoredMessages(releasedText)::contains;
     assertThat(
             Sets.difference(
                 listDeclarations(releasedText, isFrozen), listDeclarations(text, isFrozen)))
@@ -89,14 +95,14 @@ class WireSchemaTest {
     return type.isAssignableTo(Exchange.class) || type.isEquivalentTo(RecordCodec.class);
   }
 
-  private static List<String> listStoredMessages() throws ClassNotFoundException {
-    List<Class<?>> types = new ArrayList<>();
-    for (String name : STORED_ROOT_TYPES) {
-      types.add(Class.forName("io.crosswind.server." + name));
-    }
-    return ProtoFile.describeTypes(types).getMessageTypeList().stream()
-        .map(DescriptorProto::getName)
-        .toList();
+  /** Returns a superset of the messages that {@code text} nests in the stored root types. */
+  private static Set<String> listStoredMessages(String text) {
+    return ImmutableSet.copyOf(
+        Traverser.<String>forGraph(name ->
+                Splitter.onPattern("\\W+")
+                    .omitEmptyStrings()
+                    .split(String.join(" ", listDeclarations(text, name::equals))))
+            .breadthFirst(STORED_ROOT_TYPES));
   }
 
   private static Set<String> listDeclarations(String text, Predicate<String> isMessageIncluded) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.Batch;
@@ -20,6 +21,7 @@ import io.crosswind.server.query.ResultPage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
@@ -183,6 +185,20 @@ class ReplicatedResultStoreTest {
       Files.delete(file.getParent());
 
       await().atMost(TestCluster.TIMEOUT).until(() -> Files.exists(file));
+    }
+  }
+
+  @Test
+  void reportsAFullDiskIfNoOtherNodeCanStoreTheCopy() throws IOException {
+    try (TestCluster cluster = startCluster(2)) {
+      Files.move(
+          Files.createFile(directory.resolve("file")),
+          directory.resolve("n1", "results"),
+          StandardCopyOption.REPLACE_EXISTING);
+
+      assertThatThrownBy(() -> writeResult(cluster.getNode("n0").results(), List.of("value")))
+          .extracting(failure -> QueryError.fromThrowable(failure).sqlState())
+          .isEqualTo("53100");
     }
   }
 

@@ -40,9 +40,6 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's Ratis server, which can be started and stopped repeatedly. */
 public final class RaftVoter {
-  /** Ratis refuses entries above its append buffer of 4 MiB. */
-  public static final int MAX_COMMAND_BYTE_COUNT = 3 << 20;
-
   private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration MAX_PENDING_TIME = Duration.ofSeconds(30);

@@ -16,8 +16,8 @@ final class RatisSettings {
   private static final long FIRST_ELECTION_STAGGER_MILLIS = 500;
   private static final long SNAPSHOT_INTERVAL_ENTRY_COUNT = 10_000;
 
-  /** The entries before a snapshot that stay for lagging followers. Each may have 3 MB. */
-  private static final long PRESERVED_ENTRY_COUNT = 20;
+  /** The entries before a snapshot that stay for lagging followers. */
+  private static final long PRESERVED_ENTRY_COUNT = 100;
 
   private RatisSettings() {}
 

@@ -17,6 +17,7 @@ import io.crosswind.server.exchange.TcpExchange;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -268,10 +269,19 @@ class RaftVoterTest {
       voters.sort(Comparator.comparingLong(voter -> voter.getState().leaderTerm()));
       RaftVoter follower = voters.getFirst();
       RaftVoter leader = voters.getLast();
-      for (int index = 0; index < 64; index++) {
-        leader.commitCommand(new byte[1 << 20]);
-        leader.maintainLog();
-      }
+      await()
+          .atMost(TIMEOUT)
+          .pollInterval(Duration.ofMillis(1))
+          .ignoreExceptions()
+          .until(() -> {
+            leader.commitCommand(new byte[100 << 10]);
+            leader.maintainLog();
+            follower.maintainLog();
+            try (Stream<Path> files = Files.walk(directory)) {
+              return files.noneMatch(
+                  file -> file.getFileName().toString().matches("log_(0-.*|inprogress_0)"));
+            }
+          });
       follower.stop();
       follower.deleteStorage();
       follower.start(List.of(), 1);
