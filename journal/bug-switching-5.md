@@ -6,7 +6,8 @@
 
 **Cause.** Two late statements were taken as proof that the work was underestimated. Poorly known work never counted as late.
 
-**Fix.** While the original has yielded no row or chunk, a late hedge runs for 10 s. Such a statement is late at twice its
+**Fix.** While a well-known original has yielded no row or chunk, a late hedge runs for 10 s. Granting that to any statement let
+two underestimated first runs spend the node's whole hedge budget. A statement without output is late at twice its
 estimate plus 10 s, however poorly it is known. If both servers stall for longer, the query still waits for the first: it hedges
 only once.
 

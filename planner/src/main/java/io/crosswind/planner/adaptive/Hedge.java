@@ -31,6 +31,9 @@ public record Hedge(Plan running, ServerMove move, String reason) {
   /** A hedge loses by being late too, which for poorly known work must not waste more than this. */
   private static final double MAX_REFUTATION_SECONDS = 10;
 
+  /** Above this, an underestimate explains two late statements better than two stalls do. */
+  private static final double MAX_KNOWN_LOG_DEVIATION = 0.5;
+
   /** The state of a race. */
   public enum Outcome {
     UNDECIDED,
@@ -91,7 +94,7 @@ public record Hedge(Plan running, ServerMove move, String reason) {
     if (findLateSeconds(running, move.origin(), progress, costModel) > 0) {
       // If both are late, the cause is the work, unless the second server is only slow to start.
       return findLateSeconds(move.plan(), move.target(), progress, costModel)
-              > (hasProgressedAt(move.origin(), progress) ? 0 : MAX_REFUTATION_SECONDS)
+              > (isStalledAt(move.origin(), progress) ? MAX_REFUTATION_SECONDS : 0)
           ? Outcome.LOST
           : isFinishedAt(move.plan(), move.target(), progress) ? Outcome.WON : Outcome.UNDECIDED;
     }
@@ -167,12 +170,15 @@ public record Hedge(Plan running, ServerMove move, String reason) {
     return 0;
   }
 
-  private static boolean hasProgressedAt(Site.Server server, ExecutionProgress progress) {
+  /** Returns whether a statement whose work is well known has yielded nothing at {@code server}. */
+  private static boolean isStalledAt(Site.Server server, ExecutionProgress progress) {
     return progress.stages().values().stream()
         .filter(each ->
             each.stage().site().equals(server)
                 && each.progress().state() == StageProgress.State.RUNNING)
-        .allMatch(each -> hasProgressed(each.progress()));
+        .anyMatch(each ->
+            !hasProgressed(each.progress())
+                && each.stage().work().logDeviation() <= MAX_KNOWN_LOG_DEVIATION);
   }
 
   /** Returns whether a statement has yielded a row or finished a chunk. */

@@ -177,6 +177,10 @@ public record SourceTable(
 
   /** See {@link TableTraits#withClockDefinition}. */
   public SourceTable withClockDefinition(@Nullable String definition) {
+    return withTraits(traits.withClockDefinition(definition));
+  }
+
+  public SourceTable withTraits(TableTraits newTraits) {
     return new SourceTable(
         source,
         name,
@@ -189,7 +193,7 @@ public record SourceTable(
         columnStatistics,
         definitionHash,
         allVisibleFraction,
-        traits.withClockDefinition(definition),
+        newTraits,
         mapping,
         comments,
         needsPlanHints);

@@ -34,6 +34,19 @@ public record TableTraits(
   public static final TableTraits STORED =
       new TableTraits(false, true, false, false, false, false, false, null);
 
+  /** Returns the traits of a table that is read under the source role's settings. */
+  public TableTraits withRoleSettings() {
+    return new TableTraits(
+        true,
+        isDeterministic,
+        readsClock,
+        callsUserFunctions,
+        readsForeignTable,
+        isInheritanceParent,
+        isPartitioned,
+        clockDefinition);
+  }
+
   /** A null {@code definition} leaves the view with the clock of its statement. */
   TableTraits withClockDefinition(@Nullable String definition) {
     return new TableTraits(

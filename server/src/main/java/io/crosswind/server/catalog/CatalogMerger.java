@@ -1,6 +1,5 @@
 package io.crosswind.server.catalog;
 
-import com.google.common.collect.Maps;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.crosswind.planner.error.QueryError;
@@ -18,6 +17,7 @@ import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.source.SourceSchema;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,8 +33,9 @@ final class CatalogMerger {
   private CatalogMerger() {}
 
   static Catalog mergeCatalog(ClusterConfig config, Map<String, SourceState> sourceStates) {
-    Map<String, SourceState> states =
-        Map.copyOf(Maps.transformValues(sourceStates, SourceState::applySamples));
+    Map<String, SourceState> states = new HashMap<>();
+    sourceStates.forEach((source, state) ->
+        states.put(source, state.applySamples().markMappedTables(config, source)));
     Map<String, SourceSchema> schemas = new LinkedHashMap<>();
     Map<TableName, SourceTable> storedTables = new LinkedHashMap<>();
     for (SourceConfig source : config.sources()) {

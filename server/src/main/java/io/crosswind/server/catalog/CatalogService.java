@@ -78,10 +78,15 @@ public final class CatalogService implements AutoCloseable {
 
   /**
    * Asks a source's gateway for its state, after polling the source if {@code isRefresh}. The
-   * gateway first adopts those of {@code bindings} that are older than its own.
+   * gateway first adopts those of {@code bindings} that are older than its own. {@code
+   * declarations} are those of the caller's configuration that lack a check.
    */
   public record StateRequest(
-      String source, long knownVersion, boolean isRefresh, TableBindings bindings) {}
+      String source,
+      long knownVersion,
+      boolean isRefresh,
+      TableBindings bindings,
+      List<PartitionDeclaration> declarations) {}
 
   /** {@code state} is null if the caller has it already, or if there is none yet. */
   public record StateResponse(@Nullable SourceState state) {}
@@ -383,7 +388,14 @@ public final class CatalogService implements AutoCloseable {
         source,
         getVersion(source),
         isRefresh,
-        state == null ? TableBindings.EMPTY : state.bindings());
+        state == null ? TableBindings.EMPTY : state.bindings(),
+        state == null || state.schema() == null
+            ? List.of()
+            : PartitionDeclaration.mapDeclarations(config, source, state.schema(), state.bindings())
+                .keySet()
+                .stream()
+                .filter(declaration -> state.findCheck(declaration).isEmpty())
+                .toList());
   }
 
   private List<String> listPeers() {
@@ -477,6 +489,7 @@ public final class CatalogService implements AutoCloseable {
     SourceWatcher watcher = watchers.get(request.source());
     if (watcher != null) {
       watcher.mergeBindings(request.bindings());
+      watcher.addDeclarations(request.declarations());
       if (request.isRefresh()) {
         watcher.refreshSchema();
       }

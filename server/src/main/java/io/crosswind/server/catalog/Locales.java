@@ -62,6 +62,21 @@ final class Locales {
     return isUtf8(schema) && normalizeLocale(schema.locale()).equals(normalizeLocale(locale));
   }
 
+  /**
+   * Returns the most common locale as {@code postgres.locale} names it, or null if every source has
+   * it.
+   */
+  static @Nullable String findMajorityName(Collection<SourceSchema> schemas) {
+    DatabaseLocale locale = chooseLocale(null, schemas);
+    if (schemas.stream().allMatch(schema -> hasLocale(schema, locale))) {
+      return null;
+    }
+    if (locale.builtinLocale() != null) {
+      return locale.builtinLocale();
+    }
+    return locale.icuLocale() == null ? locale.collate() : locale.icuLocale().replace('_', '-');
+  }
+
   static String describeLocale(DatabaseLocale locale) {
     if (locale.builtinLocale() != null) {
       return "builtin " + locale.builtinLocale();

@@ -62,13 +62,14 @@ public record PartitionDeclaration(
   /** Returns the declarations that a source must check, each with its table. */
   static Map<PartitionDeclaration, SourceTable> mapDeclarations(
       ClusterConfig config, String source, SourceSchema schema, TableBindings bindings) {
+    SourceSchema marked = MappedOperators.markTables(config, source, schema, bindings);
     Map<PartitionDeclaration, SourceTable> declarations = new LinkedHashMap<>();
     for (TableConfig table : config.tables()) {
       for (TableConfig.Partition partition : table.partitions()) {
         if (partition.source().equals(source)) {
           bindings
               .findTableName(partition)
-              .flatMap(schema::findTable)
+              .flatMap(marked::findTable)
               .ifPresent(stored -> declarations.put(create(table, partition, stored), stored));
         }
       }

@@ -31,10 +31,16 @@ final class PartitionMerger {
   private final TypeMerger types;
   private final TypeWidening widening;
 
-  /** By source; a partition that cannot be read yet is absent. */
+  /** By source; a partition whose source has never been imported is absent. */
   private final Map<String, StoredPartition> imported = new LinkedHashMap<>();
 
   private final Set<String> provenSources = new HashSet<>();
+
+  /**
+   * The sources that have not yet described their partition's expressions. Its other columns' types
+   * count.
+   */
+  private final Set<String> undescribedSources = new HashSet<>();
 
   PartitionMerger(TableConfig config, Map<String, SourceState> states, TypeMerger types) {
     this.config = config;
@@ -48,11 +54,10 @@ final class PartitionMerger {
     for (TableConfig.Partition partition : config.partitions()) {
       SourceState state = states.get(partition.source());
       if (state != null && state.schema() != null) {
-        resolvePartition(partition, state, state.schema())
-            .ifPresent(resolved -> imported.put(partition.source(), resolved));
+        imported.put(partition.source(), resolvePartition(partition, state, state.schema()));
       }
     }
-    if (imported.isEmpty()) {
+    if (undescribedSources.containsAll(imported.keySet())) {
       throw new QueryException(getImportError(config.partitions().getFirst().source()));
     }
     List<Column> columns = mergeColumns();
@@ -60,6 +65,7 @@ final class PartitionMerger {
       // The default copy is a reachable one.
       List<SourceTable> copies =
           imported.values().stream()
+              .filter(copy -> !undescribedSources.contains(copy.stored().source()))
               .map(copy -> copy.createTable(columns, widening))
               .sorted(
                   Comparator.comparing(
@@ -76,8 +82,7 @@ final class PartitionMerger {
         name, columns, findPrimaryKey(partitions, columns), config.partitionColumn(), partitions);
   }
 
-  /** Returns empty while the source has not yet described the partition's expressions. */
-  private Optional<StoredPartition> resolvePartition(
+  private StoredPartition resolvePartition(
       TableConfig.Partition partition, SourceState state, SourceSchema schema) {
     String source = partition.source();
     SourceTable stored = getStoredTable(partition, state.bindings(), schema);
@@ -98,7 +103,7 @@ final class PartitionMerger {
           error.get().withMessage("source \"%s\": %s".formatted(source, error.get().message())));
     }
     if (check.isEmpty() && !declaration.expressions().isEmpty()) {
-      return Optional.empty();
+      undescribedSources.add(source);
     }
     String guard = null;
     if (check.isPresent() && check.get().isProven()) {
@@ -108,13 +113,12 @@ final class PartitionMerger {
           PartitionGuard.formatGuard(
               config.name(), column, declaration.valueExpression(), partition.values());
     }
-    return Optional.of(
-        StoredPartition.create(
-            stored,
-            partition.columns(),
-            check.map(PartitionCheck::expressionTypes).orElse(Map.of()),
-            guard,
-            types.getSourceTypes(source)));
+    return StoredPartition.create(
+        stored,
+        partition.columns(),
+        check.map(PartitionCheck::expressionTypes).orElse(Map.of()),
+        guard,
+        types.getSourceTypes(source));
   }
 
   private static SourceTable getStoredTable(
@@ -206,7 +210,7 @@ final class PartitionMerger {
     StoredPartition found = imported.get(partition.source());
     SourceTable sample = imported.values().iterator().next().stored();
     return new LogicalTable.Partition(
-        found != null
+        found != null && !undescribedSources.contains(partition.source())
             ? found.createTable(columns, widening)
             : new SourceTable(
                 partition.source(),

@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.crosswind.planner.error.QueryException;
-import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.SqlText;
+import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.source.SchemaReader;
@@ -30,7 +30,7 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
   private static final int MAX_CONCURRENT_SERVER_COUNT = 32;
 
   /**
-   * Larger tables are compared by their first rows in key order, or not at all if they have no key.
+   * Larger tables are sampled by their first rows in key order, if every source has the same order.
    */
   private static final double MAX_HASHED_ROW_COUNT = 1e5;
 
@@ -75,9 +75,9 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
   }
 
   /**
-   * Returns, for each of {@code groups} whose tables are stored, the number of distinct nonempty
-   * contents among them; an empty table counts as distinct from all others. Large tables are
-   * sampled unless {@code readsAllRows}.
+   * Returns, for each of {@code groups} whose tables can be compared, the number of distinct
+   * nonempty contents among them; an empty or unreadable table counts as distinct from all others.
+   * Large tables are sampled unless {@code readsAllRows}.
    */
   Map<String, Integer> countDistinctContents(
       Map<String, List<SourceTable>> groups, boolean readsAllRows) {
@@ -88,9 +88,10 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
                 tables.size() > 1
                     && tables.stream()
                         .allMatch(table ->
-                            (isSmall(tables) || !table.primaryKey().isEmpty())
-                                && !table.traits().isView()
-                                && !table.traits().readsForeignTable()));
+                            table.traits().isDeterministic()
+                                && (isSmall(tables)
+                                    || (!table.traits().isView()
+                                        && (readsAllRows || hasSampleKey(table))))));
     Map<String, Set<String>> hashes = new ConcurrentHashMap<>();
     Map<String, List<Map.Entry<String, SourceTable>>> work =
         comparable.entrySet().stream()
@@ -120,6 +121,25 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
     return Maps.transformValues(hashes, Set::size);
   }
 
+  private static boolean hasSampleKey(SourceTable table) {
+    return !table.primaryKey().isEmpty()
+        && table.columns().stream()
+            .filter(column -> table.primaryKey().contains(column.name()))
+            .allMatch(column ->
+                column
+                    .type()
+                    .name()
+                    .matches("(smallint|integer|bigint|numeric|uuid|date|timestamp)\\b.*"));
+  }
+
+  /** Returns SQL whose text does not depend on a modifier that widening removes. */
+  private static String normalizeValue(String sql, ValueType type) {
+    if (type.name().matches("numeric(\\(.*\\))?")) {
+      return "trim_scale(%s)".formatted(sql);
+    }
+    return type.name().matches("character\\(\\d+\\)|bpchar") ? sql + "::text" : sql;
+  }
+
   private static boolean isSmall(List<SourceTable> tables) {
     return tables.stream().allMatch(table -> table.rowCount() <= MAX_HASHED_ROW_COUNT);
   }
@@ -134,10 +154,20 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
             Optional.ofNullable(table.mapping().widenedIntegers().get(name))
                 .map(SqlText::quoteIdentifier)
                 .orElse(toSql.apply(name));
-    return reader
-        .inspectTable(table)
-        .hashRows(
-            table.columns().stream().map(Column::name).map(toSql).toList(),
-            readsAllRows ? List.of() : table.primaryKey().stream().map(toStoredSql).toList());
+    try {
+      return reader
+          .inspectTable(table)
+          .hashRows(
+              table.columns().stream()
+                  .map(column -> normalizeValue(toSql.apply(column.name()), column.type()))
+                  .toList(),
+              readsAllRows ? List.of() : table.primaryKey().stream().map(toStoredSql).toList());
+    } catch (QueryException failure) {
+      // Such as an unpopulated materialized view, or a view that fails.
+      if (!failure.getError().sqlState().matches("55000|(2[12]|42|P0).*")) {
+        throw failure;
+      }
+      return Optional.empty();
+    }
   }
 }

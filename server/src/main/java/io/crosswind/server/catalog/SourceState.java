@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.source.SourceSchema;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,19 @@ public record SourceState(
                     .orElse(table))
             .toList();
     return new SourceState(version, schema.withTables(tables), bindings, checks, error, List.of());
+  }
+
+  /** See {@link MappedOperators}. */
+  SourceState markMappedTables(ClusterConfig config, String source) {
+    return schema == null
+        ? this
+        : new SourceState(
+            version,
+            MappedOperators.markTables(config, source, schema, bindings),
+            bindings,
+            checks,
+            error,
+            samples);
   }
 
   /** Returns what the source has said about the current definition of the declared table. */

@@ -1,5 +1,7 @@
 package io.crosswind.server.catalog;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -56,6 +58,8 @@ final class SourceWatcher implements AutoCloseable {
   private final CountDownLatch recovery = new CountDownLatch(1);
   private final Sleeper sleeper = new Sleeper();
   private final Object importLock = new Object();
+  private final Cache<PartitionDeclaration, Boolean> peerDeclarations =
+      Caffeine.newBuilder().expireAfterWrite(Duration.ofHours(1)).executor(Runnable::run).build();
   private final StatisticsSampler sampler =
       new StatisticsSampler(this::readSchema, () -> (double) System.nanoTime() / 1e9);
 
@@ -120,6 +124,11 @@ final class SourceWatcher implements AutoCloseable {
       }
       publishState();
     }
+  }
+
+  /** Also checks {@code declarations}, which are from a node with another configuration file. */
+  void addDeclarations(List<PartitionDeclaration> declarations) {
+    declarations.forEach(declaration -> peerDeclarations.put(declaration, true));
   }
 
   /** Polls now instead of after the interval, because the configuration has changed. */
@@ -265,12 +274,22 @@ final class SourceWatcher implements AutoCloseable {
     Map<PartitionDeclaration, PartitionCheck> known =
         Maps.uniqueIndex(checks, PartitionCheck::declaration);
     List<PartitionCheck> updated = new ArrayList<>();
-    PartitionDeclaration.mapDeclarations(currentConfig, source, current, bindTables(current))
-        .forEach((declaration, table) ->
-            Optional.ofNullable(known.get(declaration))
-                .filter(check -> check.error() == null)
-                .or(() -> checkDeclaration(declaration, table, currentConfig.postgres().timeZone()))
-                .ifPresentOrElse(updated::add, () -> digest = null));
+    Map<PartitionDeclaration, SourceTable> declarations =
+        PartitionDeclaration.mapDeclarations(currentConfig, source, current, bindTables(current));
+    for (PartitionDeclaration declaration : peerDeclarations.asMap().keySet()) {
+      current
+          .findTable(declaration.table())
+          .filter(table -> table.definitionHash() == declaration.definitionHash())
+          .ifPresent(table ->
+              declarations.putIfAbsent(
+                  declaration,
+                  MappedOperators.markTable(table, declaration.expressions().values(), current)));
+    }
+    declarations.forEach((declaration, table) ->
+        Optional.ofNullable(known.get(declaration))
+            .filter(check -> check.error() == null)
+            .or(() -> checkDeclaration(declaration, table, currentConfig.postgres().timeZone()))
+            .ifPresentOrElse(updated::add, () -> digest = null));
     checks = List.copyOf(updated);
   }
 

@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Proposes the configured tables for sources that have none yet. */
 public final class TableDiscovery {
@@ -37,14 +38,21 @@ public final class TableDiscovery {
   private static final int MAX_VALUE_COUNT = 20;
   private static final int MAX_NAME_BYTE_COUNT = 63;
 
+  /** Large tables that cannot be sampled are read only if their estimated sizes are this close. */
+  private static final double MAX_COPY_ROW_COUNT_RATIO = 1.2;
+
   private final SourceInspections inspections;
   private final Map<String, SourceState> states;
   private final Map<String, SourceSchema> schemas;
   private final TypeMerger types;
   private final List<String> notes = new ArrayList<>();
 
-  /** The tables that work with the sources as they are, and what the operator should review. */
-  public record Proposal(List<TableConfig> tables, List<String> notes) {}
+  /**
+   * The tables that work with the sources as they are, and what the operator should review. {@code
+   * locale} is null unless the sources' locales differ, so that a node's own choice would depend on
+   * which of them it has reached.
+   */
+  public record Proposal(List<TableConfig> tables, List<String> notes, @Nullable String locale) {}
 
   private TableDiscovery(SourceInspections inspections) {
     this.inspections = inspections;
@@ -75,7 +83,12 @@ public final class TableDiscovery {
         inspections.countDistinctContents(mappedGroups, /* readsAllRows= */ false);
     Map<String, Integer> contentCounts =
         inspections.countDistinctContents(
-            Maps.filterKeys(mappedGroups, name -> sampleCounts.getOrDefault(name, 0) == 1),
+            Maps.filterKeys(
+                mappedGroups,
+                name ->
+                    sampleCounts.containsKey(name)
+                        ? sampleCounts.get(name) == 1
+                        : hasSimilarRowCounts(requireNonNull(groups.get(name)))),
             /* readsAllRows= */ true);
     tables.replaceAll((name, table) -> {
       boolean hasEqualRows = contentCounts.getOrDefault(name, 0) == 1;
@@ -90,11 +103,21 @@ public final class TableDiscovery {
         return new TableConfig(
             name, null, false, table.optionalColumns(), true, table.partitions());
       }
-      return table.partitions().size() == 1
-          ? table
-          : declareValues(table, requireNonNull(groups.get(name)));
+      if (table.partitions().size() == 1) {
+        return table;
+      }
+      TableConfig declared = declareValues(table, requireNonNull(groups.get(name)));
+      if (declared.partitionColumn() == null
+          && !sampleCounts.containsKey(name)
+          && !contentCounts.containsKey(name)) {
+        notes.add(
+            "\"%s\" is listed as partitions, but its rows were not compared. If its sources hold the same rows, change the key partitions to copies."
+                .formatted(name));
+      }
+      return declared;
     });
-    return new Proposal(List.copyOf(tables.values()), notes);
+    return new Proposal(
+        List.copyOf(tables.values()), notes, Locales.findMajorityName(schemas.values()));
   }
 
   /**
@@ -191,6 +214,11 @@ public final class TableDiscovery {
     return new TableConfig(name, null, false, optionalColumns, false, partitions);
   }
 
+  private static boolean hasSimilarRowCounts(List<SourceTable> group) {
+    var rowCounts = group.stream().mapToDouble(SourceTable::rowCount).summaryStatistics();
+    return rowCounts.getMax() <= MAX_COPY_ROW_COUNT_RATIO * rowCounts.getMin();
+  }
+
   private boolean hasCommonType(List<ValueType> columnTypes) {
     Optional<ValueType> common = Optional.of(columnTypes.getFirst());
     for (ValueType type : columnTypes) {
@@ -213,7 +241,10 @@ public final class TableDiscovery {
             new SourceTable(
                 table.source(),
                 table.name(),
-                columns,
+                columns.stream()
+                    .flatMap(common ->
+                        table.columns().stream().filter(own -> own.name().equals(common.name())))
+                    .toList(),
                 table.primaryKey(),
                 List.of(),
                 table.isHeap(),
@@ -256,7 +287,12 @@ public final class TableDiscovery {
                       .getOrDefault(column.name(), listObservedValues(each, column.name())))
               .toList();
       List<String> allValues = values.stream().flatMap(List::stream).toList();
-      if (values.contains(List.of()) || Set.copyOf(allValues).size() < allValues.size()) {
+      boolean isMapped =
+          table.partitions().stream()
+              .anyMatch(partition -> partition.columns().containsKey(column.name()));
+      if (isMapped
+          || values.contains(List.of())
+          || Set.copyOf(allValues).size() < allValues.size()) {
         continue;
       }
       if (proven.values().stream().allMatch(columns -> columns.containsKey(column.name()))) {

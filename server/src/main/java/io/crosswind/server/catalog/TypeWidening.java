@@ -1,7 +1,5 @@
 package io.crosswind.server.catalog;
 
-import io.crosswind.planner.error.QueryException;
-import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.UserType;
 import io.crosswind.planner.schema.ValueType;
 import java.util.Collections;
@@ -43,7 +41,8 @@ record TypeWidening(TypeMerger types) {
 
   /** Returns {@code sql}, which has {@code type} at {@code source}, as a value of {@code wider}. */
   String formatCast(String sql, ValueType type, ValueType wider, String source) {
-    if (type.name().equals(wider.name()) || removeLimit(type.name()).equals(wider.name())) {
+    if (type.name().equals(wider.name())
+        || (removeLimit(type.name()).equals(wider.name()) && !type.name().startsWith("bit("))) {
       return sql;
     }
     if (types.findType(wider.name()).isEmpty()) {
@@ -66,13 +65,13 @@ record TypeWidening(TypeMerger types) {
                 .findSourceName(type.name(), source)
                 .orElse("text" + TypeMerger.getSuffix(type.name()));
     String collation = type.collation();
-    if (collation != null && !collation.startsWith("pg_catalog.")) {
-      throw new QueryException(
-          SqlState.DATATYPE_MISMATCH,
-          "source \"%s\" lacks a column of collation %s; map it to an expression with that collation"
-              .formatted(source, collation));
-    }
-    return "NULL::" + name + (collation == null ? "" : " COLLATE " + collation);
+    // A cast to a domain would check NOT NULL. NULL compares alike under a collation that the
+    // source may lack.
+    boolean isDomain = !types.getBaseType(type.name()).equals(type.name()) && !name.endsWith("[]");
+    return (isDomain ? "(NULL::%s[])[1]".formatted(name) : "NULL::" + name)
+        + (collation == null || !collation.startsWith("pg_catalog.")
+            ? ""
+            : " COLLATE " + collation);
   }
 
   private Optional<String> findCommonName(String first, String second) {
@@ -113,6 +112,7 @@ record TypeWidening(TypeMerger types) {
     return LIMIT_MODIFIER_PATTERN
         .matcher(name)
         .replaceFirst("")
-        .replaceFirst("^character\\(\\d+\\)", "bpchar");
+        .replaceFirst("^character\\(\\d+\\)", "bpchar")
+        .replaceFirst("^bit\\(\\d+\\)", "bit varying");
   }
 }

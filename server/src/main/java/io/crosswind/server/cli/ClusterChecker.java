@@ -14,6 +14,7 @@ import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.security.UsersFile;
 import io.crosswind.server.source.postgresql.PostgresDriver;
+import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -33,6 +34,7 @@ final class ClusterChecker {
   static CheckReport checkCluster(ClusterConfig config) throws IOException {
     var report = new CheckReport();
     checkSecurityFiles(config.security(), report);
+    checkNativeLibrary(report);
     Catalog catalog =
         new SourceChecker(new PostgresDriver(System::getenv), config, report).checkSources();
     Path directory = Files.createTempDirectory("crosswind-check");
@@ -76,6 +78,15 @@ final class ClusterChecker {
                     .formatted(name));
           }
         });
+  }
+
+  private static void checkNativeLibrary(CheckReport report) {
+    if (!Epoll.isAvailable()) {
+      report.addError(
+          "cannot load a native library from %s (%s); if it is mounted noexec, set another -Djava.io.tmpdir in JAVA_OPTS"
+              .formatted(
+                  System.getProperty("java.io.tmpdir"), Epoll.unavailabilityCause().getMessage()));
+    }
   }
 
   /** A machine holds only its own node's key, so keys are not checked. */

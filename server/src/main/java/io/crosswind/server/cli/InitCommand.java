@@ -101,6 +101,9 @@ final class InitCommand implements Callable<Integer> {
     try {
       config = ConfigLoader.loadConfig(configFile);
       proposal = TableDiscovery.proposeTables(new PostgresDriver(System::getenv), config);
+      if (proposal.locale() != null) {
+        document.put("postgres", Map.of("locale", proposal.locale()));
+      }
       document.put("tables", proposal.tables().stream().map(InitCommand::describeTable).toList());
       Files.writeString(configFile, formatYaml(document));
     } catch (RuntimeException failure) {

@@ -5,6 +5,7 @@ import io.crosswind.server.config.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.Locale;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -30,6 +31,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // Numbers in protocols, SQL and files must have ASCII digits.
+    Locale.setDefault(Locale.ROOT);
     System.exit(createCommandLine().execute(arguments));
   }
 

@@ -119,6 +119,13 @@ public final class ConfigLoader {
       replica.checkKeys(
           "name", "region", "url", "password_env", "password_file", "max_connections");
       servers.add(parseServer(replica, primary));
+      if (!servers.getLast().url().database().equals(primary.url().database())) {
+        throw replica
+            .getValue("url")
+            .createError(
+                "a replica must name its source's database \"%s\", got \"%s\""
+                    .formatted(primary.url().database(), servers.getLast().url().database()));
+      }
     }
     return new SourceConfig(primary.name(), List.copyOf(servers));
   }

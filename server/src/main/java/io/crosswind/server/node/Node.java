@@ -3,6 +3,7 @@ package io.crosswind.server.node;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.server.admission.AdmissionController;
+import io.crosswind.server.admission.StallMonitor;
 import io.crosswind.server.balancing.ReplicaBalancer;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.catalog.CatalogService;
@@ -129,7 +130,10 @@ public final class Node implements AutoCloseable {
                 balancer),
             () -> config);
     closer.register(worker::close);
-    var admission = new AdmissionController(telemetry, () -> config.limits());
+    var stallMonitor = new StallMonitor(exchange, membership, worker::getStalls);
+    closer.register(stallMonitor::close);
+    var admission =
+        new AdmissionController(telemetry, () -> config.limits(), stallMonitor::getStalls);
     coordinator =
         new Coordinator(
             new CoordinatorServices(
@@ -222,7 +226,8 @@ public final class Node implements AutoCloseable {
     cluster.beginDrain();
     long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
     Uninterruptibles.sleepUninterruptibly(MIN_DRAIN_TIME);
-    while (!(coordinator.isIdle() && worker.isIdle()) && System.nanoTime() - deadlineNanos < 0) {
+    while (!(coordinator.isIdle() && worker.isIdle() && clients.isIdle())
+        && System.nanoTime() - deadlineNanos < 0) {
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
     }
     try {

@@ -123,6 +123,50 @@ class InitAndCheckTest {
   }
 
   @Test
+  void initRecognizesEveryKindOfCopyAndDeclaresNoValuesOfMappedColumns() {
+    for (int scale : new int[] {2, 4}) {
+      server.executeScript(
+          "postgres",
+          "CREATE DATABASE scale%d TEMPLATE template0 LOCALE 'C' %s"
+              .formatted(scale, scale == 2 ? "" : "LOCALE_PROVIDER icu ICU_LOCALE 'en-US'"));
+      server.executeScript(
+          "scale" + scale,
+          """
+          CREATE TABLE keyless AS SELECT generate_series(1, 110000) AS id;
+          CREATE TABLE named AS SELECT (ARRAY['a', 'Z'])[1 + id %% 2] || id AS name FROM keyless; ALTER TABLE named ADD PRIMARY KEY (name);
+          CREATE TABLE rates AS SELECT 1.5::numeric(8, %d) AS rate; CREATE VIEW rate_view AS TABLE rates;
+          CREATE TABLE zones (zone %s NOT NULL CHECK (zone = %1$d)); INSERT INTO zones VALUES (%1$d);
+          CREATE MATERIALIZED VIEW unpopulated AS TABLE rates WITH NO DATA; ANALYZE
+          """
+              .formatted(scale, scale == 2 ? "real" : "numeric(2, 1)"));
+    }
+    String url = "postgresql://reader@127.0.0.1:%d/".formatted(server.getPort());
+    assertThat(runCommand(directory, "init", url + "scale2", url + "scale4")).startsWith("Wrote");
+    assertThat(ConfigLoader.loadConfig(directory.resolve("crosswind.yaml")).postgres().locale())
+        .isEqualTo("C");
+    assertThat(ConfigLoader.loadConfig(directory.resolve("crosswind.yaml")).tables())
+        .allMatch(table -> table.partitionColumn() == null)
+        .filteredOn(TableConfig::isCopied)
+        .extracting(TableConfig::name)
+        .containsExactly("keyless", "named", "rate_view", "rates");
+  }
+
+  @Test
+  void commandsPrintAsciiDigitsUnderAnyLocale() throws IOException {
+    writeConfiguration("tables: [{name: zips, source: eu}]\n");
+    assertThat(runCommand(directory, List.of("-Duser.language=ar", "-Duser.country=SA"), "check"))
+        .contains("1 column");
+  }
+
+  @Test
+  void checkReportsANativeLibraryThatCannotBeLoaded() throws IOException {
+    writeConfiguration("");
+    assertThat(runCommand(directory, List.of("-Dio.netty.transport.noNative=true"), "check"))
+        .contains("error: cannot load a native library")
+        .endsWith("exit code 1");
+  }
+
+  @Test
   void checkRejectsATruncatedAuthority() throws IOException {
     writeConfiguration("security: {certificate_dir: certificates}\n");
     runCommand(directory, "create-certificates");
@@ -179,8 +223,14 @@ class InitAndCheckTest {
 
   /** Returns the output of {@code crosswind}, followed by a non-zero exit code. */
   static String runCommand(Path directory, String... arguments) {
+    return runCommand(directory, List.of(), arguments);
+  }
+
+  private static String runCommand(Path directory, List<String> jvmOptions, String... arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("--enable-native-access=ALL-UNNAMED");
+    command.addAll(jvmOptions);
     command.addAll(
         List.of("-cp", System.getProperty("java.class.path"), "io.crosswind.server.cli.Main"));
     command.addAll(List.of(arguments));

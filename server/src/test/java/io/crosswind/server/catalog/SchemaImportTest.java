@@ -218,13 +218,16 @@ class SchemaImportTest {
         "a",
         """
         CREATE TABLE shipments (cents int) PARTITION BY RANGE (cents); CREATE TABLE all_shipments PARTITION OF shipments DEFAULT;
-        INSERT INTO shipments SELECT 100 FROM generate_series(1, 5000); ANALYZE shipments
+        INSERT INTO shipments SELECT 100 FROM generate_series(1, 1500000); ANALYZE shipments
         """);
     node.configure(
         "shipments",
         "tables: [{name: shipments, source: a, columns: {euros: shipments.cents / 100}}]\n");
-    for (int seed = 0; seed < 12; seed++) {
-      assertThat(node.query("SELECT sum(euros) FROM shipments", seed)).isEqualTo("5000");
+    for (int seed = 0; seed < 2; seed++) {
+      assertThat(
+              node.query(
+                  "SELECT sum(euros) FROM shipments WHERE md5(md5(cents::text)) <> ''", seed))
+          .isEqualTo("1500000");
     }
   }
 
@@ -263,6 +266,35 @@ class SchemaImportTest {
               List.of(TimeZoneDigest.createCommand(), expected), new CancellationToken());
       assertThat(results.getFirst().getFirstRow().getString(0))
           .isEqualTo(results.getLast().getFirstRow().getString(0));
+    }
+  }
+
+  @Test
+  void mappedColumnUsesTheOperatorsOfItsExtensionType() throws IOException {
+    server.executeScript(
+        "b", "CREATE EXTENSION citext; CREATE TABLE cases AS SELECT 'OPEN'::citext AS status");
+    node.configure(
+        "cases", "tables: [{name: cases, source: b, columns: {is_open: status = 'open'}}]\n");
+    assertThat(node.query("SELECT is_open FROM cases")).isEqualTo("t");
+  }
+
+  @Test
+  void optionalColumnOfAnyDomainOrCollationIsNull() throws IOException {
+    String domain =
+        "CREATE DOMAIN required AS int NOT NULL; CREATE TABLE required_values (value required);";
+    server.executeScript(
+        "a",
+        domain
+            + "CREATE COLLATION natural_order (provider = icu, locale = 'und-u-kn'); CREATE TABLE crates AS SELECT 1 AS id, 7::required AS size, 'x' COLLATE natural_order AS label");
+    server.executeScript("b", domain + "CREATE TABLE crates AS SELECT 2 AS id");
+    node.awaitTable("a.crates");
+    node.awaitTable("b.crates");
+    node.configure(
+        "crates",
+        "tables: [{name: crates, optional_columns: [size, label], partitions: [{source: a}, {source: b}]}]\n");
+    for (int seed = 0; seed < 4; seed++) {
+      assertThat(node.query("TABLE crates ORDER BY label LIMIT 2", seed))
+          .isEqualTo("1|7|x; 2|null|null");
     }
   }
 }

@@ -469,7 +469,14 @@ class SourceSemanticsTest {
     expectRows(
         "SELECT obj_description(oid), col_description(oid, 2), reltuples FROM pg_class WHERE oid = 'parcels'::regclass",
         "It's a \\ table|Weight|60000");
-    for (String expression : List.of("random()", "(SELECT 1)", "sum(gramm)", "missing")) {
+    for (String expression :
+        List.of(
+            "'now'::timestamptz",
+            "DATE 'Today'",
+            "random()",
+            "(SELECT 1)",
+            "sum(gramm)",
+            "missing")) {
       node.configure("parcels", table.formatted(expression));
       assertions
           .assertThat(node.query("TABLE parcels"))

@@ -23,7 +23,7 @@ class ConfigLoaderTest {
           url: postgresql://re%40der@[::1]/my%20db?sslmode=verify-full
           max_connections: 7
           replicas:
-            - {name: crm_r1, region: us, url: "postgres://reader@replica.example:6432/crm"}
+            - {name: crm_r1, region: us, url: "postgres://reader@replica.example:6432/my%20db"}
       tables:
         - name: orders
           partition_column: area

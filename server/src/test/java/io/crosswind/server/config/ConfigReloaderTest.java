@@ -103,4 +103,15 @@ class ConfigReloaderTest {
     Files.writeString(file, text);
     return reloader.pollChange().or(reloader::pollChange);
   }
+
+  @Test
+  void replicaMustNameItsSourcesDatabase() throws IOException {
+    Files.writeString(
+        file,
+        TEXT.replace(
+            "us/orders'",
+            "us/orders', replicas: [{name: r1, region: r, url: 'postgresql://reader@r1/old'}]"));
+    assertThatThrownBy(() -> ConfigLoader.loadConfig(file))
+        .hasMessageContaining("must name its source's database \"orders\"");
+  }
 }

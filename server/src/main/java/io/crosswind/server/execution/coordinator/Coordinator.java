@@ -304,6 +304,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
             .thenAccept(finalReport -> {
               if (finalReport.state() == QueryState.SUCCEEDED
                   && finalReport.actualMs() != null
+                  && !attempt.hasClientPaused()
                   && !request.options().isPlanForced()) {
                 services.telemetry().recordQuery(estimate, finalReport.actualMs() / 1e3);
               }
@@ -372,7 +373,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
         .telemetry()
         .estimateQuery(
             query.plan(),
-            ProofConfirmation.extendPrediction(query, services),
+            DeliveryTime.extendPrediction(query, isStored, services),
             (System.nanoTime() - query.request().receivedNanos()) / 1e9,
             isStored);
   }

@@ -8,7 +8,6 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.error.UnreachableSource;
 import io.crosswind.planner.plan.ExecutionProgress;
-import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.schema.SourceTable;
@@ -196,11 +195,11 @@ final class FailureRecovery {
       excludeServer(entry, error);
       return;
     }
-    if (entry.stage.operation() instanceof Operation.Guard guard
-        && error.sqlState().equals(Operation.Guard.SQL_STATE)) {
+    Optional<Long> guardId = entry.stage.operation().findFailedGuard(error);
+    if (guardId.isPresent()) {
       graph.discardStage(entry);
       if (!graph.isPlanIntact()) {
-        query.planSpace().recordGuardFailure(guard.id());
+        query.planSpace().recordGuardFailure(guardId.get());
         hasFailedGuard = true;
         unrecoveredError = error;
       }

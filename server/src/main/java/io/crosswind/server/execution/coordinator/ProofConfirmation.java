@@ -3,7 +3,6 @@ package io.crosswind.server.execution.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.cost.ClusterCostModel;
-import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.TableVersion;
@@ -39,28 +38,23 @@ record ProofConfirmation(Map<String, CompletableFuture<SourceProbe.Response>> re
     return new ProofConfirmation(responses);
   }
 
-  /** Returns the query's prediction, extended to the round trip of its slowest confirmation. */
-  static Prediction extendPrediction(PlannedQuery query, CoordinatorServices services) {
-    Prediction prediction = query.prediction();
-    double delaySeconds = 0;
-    for (String source : mapProvenPartitions(query.request().query(), services).keySet()) {
+  /** Returns the round trip to the farthest source that a confirmation asks. */
+  static double predictSeconds(AnalyzedQuery query, CoordinatorServices services) {
+    double maxSeconds = 0;
+    for (String source : mapProvenPartitions(query, services).keySet()) {
       ClusterCostModel model = services.telemetry().getCostModel();
       var primary = model.getState().servers().get(source);
       if (primary != null) {
-        double seconds =
-            primary.path().roundTripSeconds()
-                + 2
-                    * model.predictTransferSeconds(
-                        model.getCoordinatorNode(), primary.site().node(), 0);
-        delaySeconds = Math.max(delaySeconds, seconds - prediction.seconds());
+        maxSeconds =
+            Math.max(
+                maxSeconds,
+                primary.path().roundTripSeconds()
+                    + 2
+                        * model.predictTransferSeconds(
+                            model.getCoordinatorNode(), primary.site().node(), 0));
       }
     }
-    return new Prediction(
-        prediction.seconds() + delaySeconds,
-        prediction.p90Seconds() + delaySeconds,
-        prediction.queueSeconds(),
-        prediction.objectiveSeconds(),
-        prediction.stages());
+    return maxSeconds;
   }
 
   /** Blocks, and throws if a partition has changed. */

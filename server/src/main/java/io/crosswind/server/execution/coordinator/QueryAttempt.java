@@ -55,6 +55,7 @@ final class QueryAttempt {
   private volatile ExecutionSummary abandonedWork = ExecutionSummary.EMPTY;
   private volatile long rowCount;
   private boolean hasLostNode;
+  private volatile boolean hasClientPaused;
   private volatile boolean isOutcomeCommitted;
   private volatile @Nullable Outcome outcome;
 
@@ -108,6 +109,15 @@ final class QueryAttempt {
 
   List<ResultColumn> getColumns() {
     return query.request().query().columns();
+  }
+
+  /** Records that the query's time depends on its client, so that no estimate may learn from it. */
+  void markClientPaused() {
+    hasClientPaused = true;
+  }
+
+  boolean hasClientPaused() {
+    return hasClientPaused;
   }
 
   CancellationToken getCancellation() {

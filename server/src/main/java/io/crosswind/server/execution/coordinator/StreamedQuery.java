@@ -9,17 +9,22 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.query.RunningQuery;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers an attempt's rows to a connected client. */
 final class StreamedQuery implements RunningQuery {
+  /** A longer interval between two reads is the client's delay. */
+  private static final long MIN_PAUSE_NANOS = Duration.ofMillis(200).toNanos();
+
   private final QueryAttempt attempt;
   private final CancellationToken cancellation;
   private final CancellationToken.Registration clientCancellation;
   private BatchSource rows;
   private boolean hasReturnedRows;
   private boolean isExhausted;
+  private long returnNanos;
 
   StreamedQuery(QueryAttempt attempt, CancellationToken cancellation) {
     this.attempt = attempt;
@@ -56,8 +61,12 @@ final class StreamedQuery implements RunningQuery {
     if (isExhausted) {
       return null;
     }
+    if (hasReturnedRows && System.nanoTime() - returnNanos > MIN_PAUSE_NANOS) {
+      attempt.markClientPaused();
+    }
     try {
       Batch batch = readOrRestart();
+      returnNanos = System.nanoTime();
       hasReturnedRows = true;
       if (batch == null) {
         attempt.commitDelivery(cancellation);

@@ -69,10 +69,12 @@ public record StageAssumptions(
       SourceIdentity.checkIdentity(
           services.gateway().getConfig(), server.source(), sourceIdentity, site.node());
     }
-    if (locale == null) {
-      return;
+    if (locale != null) {
+      checkCatalog(site, services.localDatabase().getCatalog());
     }
-    Catalog installed = services.localDatabase().getCatalog();
+  }
+
+  void checkCatalog(Site site, Catalog installed) {
     if (!installed.locale().equals(locale)) {
       throw createError(
           site,

@@ -44,6 +44,13 @@ record PostgresTableInspector(
           "localtime",
           "localtimestamp");
 
+  /** A literal such as 'now' that is cast to a date or time, or {@code age} of one argument. */
+  private static final Pattern CLOCK_LITERAL_PATTERN =
+      Pattern.compile(
+          "'\\s*(now|today|tomorrow|yesterday)\\b[^']*'(\\s*::\\s*text|[\\s)])*(::|as\\s)\\s*(pg_catalog\\.)?(date|time)"
+              + "|\\b(date|time\\w*|zone)[\\s(\\d)]*'\\s*(now|today|tomorrow|yesterday)\\b|\\bage\\s*\\([^,()]*\\)",
+          Pattern.CASE_INSENSITIVE);
+
   /** A quoted constant, or an integer, in the text of a constraint. */
   private static final Pattern CONSTANT_PATTERN =
       Pattern.compile("\"[^\"]*\"|::[\\w ]+\\([\\d,]+\\)|'((?:[^']|'')*+)'|\\b(\\d+)\\b");
@@ -82,7 +89,7 @@ record PostgresTableInspector(
         SELECT t.oid,
           CASE WHEN t.typcollation <> 0 THEN (
             SELECT collnamespace::regnamespace || '.' || quote_ident(collname) FROM pg_collation
-            WHERE oid = pg_collation_for(value)::regcollation AND oid <> 100) END
+            WHERE oid = pg_collation_for(value)::regcollation AND (oid <> 100 OR t.typcollation <> 100)) END
         FROM (SELECT) AS one LEFT JOIN (%s LIMIT 0) AS mapped (value) ON true
           JOIN pg_type t ON t.oid = pg_typeof(value)\
         """
@@ -198,6 +205,9 @@ record PostgresTableInspector(
   }
 
   private void checkRowExpression(String expression) {
+    if (CLOCK_LITERAL_PATTERN.matcher(expression).find()) {
+      throw createRefusal("the current time");
+    }
     List<SqlToken> tokens = SqlLexer.tokenizeSql(expression);
     List<String> calledNames = new ArrayList<>();
     List<String> qualifiedNames = new ArrayList<>();

@@ -26,7 +26,8 @@ final class SchemaQueries {
         'isGenerated', a.attgenerated <> '', 'type', json_build_object(
         'name', format_type(a.atttypid, CASE WHEN a.atttypid < 16384 THEN a.atttypmod END),
         'collation', (SELECT collnamespace::regnamespace || '.' || quote_ident(collname)
-                      FROM pg_collation WHERE oid = a.attcollation AND oid <> 100)))\
+                      FROM pg_collation WHERE oid = a.attcollation
+                        AND (oid <> 100 OR (SELECT typcollation FROM pg_type WHERE oid = a.atttypid) <> 100))))\
       """;
 
   /**

@@ -1,0 +1,14 @@
+# operations-34: a table failed while nodes had different expressions
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** A node whose `columns` differed from the gateway's answered 57P03.
+
+**Cause.** The gateway described only the expressions of its own file.
+
+**Fix.** A node sends the declarations that it lacks with its request for the source's state, and the gateway keeps them for an
+hour. An expression that is added while the primary is down still waits for it.
+
+**Test.** `MixedConfigurationTest.eachNodeAppliesTheExpressionsOfItsOwnFile`.
+
+**Cost.** Not measured; none is expected.

@@ -1,0 +1,55 @@
+package io.crosswind.server.execution.coordinator;
+
+import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.plan.Plan;
+import java.util.Comparator;
+
+/** Predicts the parts of a query's time that are no stage of its plan. */
+final class DeliveryTime {
+  private DeliveryTime() {}
+
+  static Prediction extendPrediction(
+      PlannedQuery query, boolean isStored, CoordinatorServices services) {
+    Prediction prediction = query.prediction();
+    double delaySeconds =
+        Math.max(
+                0,
+                ProofConfirmation.predictSeconds(query.request().query(), services)
+                    - prediction.seconds())
+            + (isStored
+                ? predictCopySeconds(query.plan(), services.telemetry().getCostModel())
+                : 0);
+    return new Prediction(
+        prediction.seconds() + delaySeconds,
+        prediction.p90Seconds() + delaySeconds,
+        prediction.queueSeconds(),
+        prediction.objectiveSeconds(),
+        prediction.stages());
+  }
+
+  /**
+   * Returns the time for which the second copy of a stored result occupies the nearest node's link.
+   */
+  static double predictCopySeconds(Plan plan, CostModel costModel) {
+    double byteCount =
+        plan.stages().stream()
+            .filter(stage -> plan.result().producerIds().contains(stage.id()))
+            .mapToDouble(stage ->
+                stage.work().expected().byteCount()
+                    * plan.result().projection().estimateByteFraction(stage.columnCount()))
+            .sum();
+    String coordinator = costModel.getCoordinatorNode();
+    return costModel.listNodes().stream()
+        .filter(node -> !node.equals(coordinator))
+        .min(
+            Comparator.comparingDouble(
+                node -> costModel.predictTransferSeconds(coordinator, node, 0)))
+        .map(node ->
+            Math.max(
+                0,
+                costModel.predictTransferSeconds(coordinator, node, byteCount)
+                    - costModel.predictTransferSeconds(coordinator, node, 0)))
+        .orElse(0.0);
+  }
+}
