@@ -23,6 +23,8 @@ public record SavedView(
   /** The expected version of a view that must not exist. */
   public static final long ABSENT_VERSION = -1;
 
+  public static final int MAX_COUNT_PER_OWNER = 100;
+
   /** Creates a view as 0.2.0 saved it. */
   public SavedView(String name, String owner, String sql) {
     this(name, owner, sql, 0, List.of());

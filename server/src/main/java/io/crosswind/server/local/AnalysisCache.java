@@ -17,6 +17,7 @@ import io.crosswind.server.lexer.QueryShape;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.RetainedQueries;
 import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
 import java.util.List;
@@ -124,7 +125,7 @@ final class AnalysisCache {
     } catch (QueryException _) {
       return Optional.empty(); // For example, GROUP BY repeats an expression with a literal.
     }
-    return Optional.of(new Template(query))
+    return Optional.of(new Template(RetainedQueries.releaseCatalog(query)))
         .filter(template ->
             fillTemplate(template, shape, expected.sql(), settings, schema)
                 .equals(Optional.of(expected)));

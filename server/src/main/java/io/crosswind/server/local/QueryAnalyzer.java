@@ -79,10 +79,11 @@ final class QueryAnalyzer {
       SessionSettings settings,
       LogicalSchema schema,
       boolean isInsert) {
-    if (sql.length() > MAX_SQL_LENGTH) {
+    int characterCount = sql.codePointCount(0, sql.length());
+    if (characterCount > MAX_SQL_LENGTH) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the query has %d characters; the limit is %d".formatted(sql.length(), MAX_SQL_LENGTH));
+          "the query has %d characters; the limit is %d".formatted(characterCount, MAX_SQL_LENGTH));
     }
     if (sql.indexOf('\0') >= 0) {
       throw new QueryException("22021", "invalid byte sequence for encoding \"UTF8\": 0x00");

@@ -17,6 +17,7 @@ import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.NamedRelation;
+import io.crosswind.server.query.RetainedQueries;
 import io.crosswind.server.query.ViewDefinition;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -242,7 +243,7 @@ final class SchemaInstaller {
             .getFirst()
             .getLong(0);
     editor.connection().execute("COMMIT");
-    var view = new LogicalSchema.View(definition, query);
+    var view = new LogicalSchema.View(definition, RetainedQueries.releaseCatalog(query));
     installedViews.put(name, view);
     schema.relationNames().put(oid, name);
     schema.views().put(name, view);

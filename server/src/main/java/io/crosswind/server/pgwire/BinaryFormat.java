@@ -11,6 +11,7 @@ import io.crosswind.server.postgres.BinaryEncoder;
 import io.crosswind.server.postgres.BinaryType;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.session.LocalEvaluator;
+import io.crosswind.server.session.OutputSettings;
 import java.nio.ByteBuffer;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
@@ -44,10 +45,6 @@ final class BinaryFormat {
   /** name, text, json, pg_node_tree, unknown, bpchar, varchar and void. */
   private static final Set<Integer> TEXT_TYPE_OIDS =
       Set.of(19, 25, 114, 194, 705, 1042, 1043, 2278);
-
-  /** bool, the integers, oid and numeric. Under some settings, the text of other types is lossy. */
-  private static final Set<Integer> SETTING_INDEPENDENT_TYPE_OIDS =
-      Set.of(BOOL, INT8, INT2, INT4, 26, 1700);
 
   private final LocalEvaluator evaluator;
 
@@ -132,8 +129,7 @@ final class BinaryFormat {
       int startRow,
       int endRow,
       SessionSettings settings) {
-    if (!settings.equals(settings.toPortable())
-        && !SETTING_INDEPENDENT_TYPE_OIDS.contains(definition.typeOid())) {
+    if (!OutputSettings.isLossless(definition.type(), settings)) {
       throw new QueryException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "binary results of type %s require DateStyle ISO and extra_float_digits of at least 1"

@@ -52,6 +52,7 @@ final class MessageQueue implements AutoCloseable {
     try {
       while (!isClosed) {
         char type = (char) input.readUnsignedByte();
+        socket.setReadTimeout(MESSAGE_STALL_TIMEOUT);
         int length =
             FrontendMessage.readLength(
                 input, MAX_MESSAGE_BYTE_COUNT, SqlState.PROGRAM_LIMIT_EXCEEDED);
@@ -60,7 +61,7 @@ final class MessageQueue implements AutoCloseable {
             freeBytes, getChargedByteCount(length), PROBE_INTERVAL)) {
           socket.sendProbe();
         }
-        socket.setReadTimeout(MESSAGE_STALL_TIMEOUT);
+
         byte[] body = memory.readBytes(input, length);
         if (body.length < length) {
           throw new EOFException();

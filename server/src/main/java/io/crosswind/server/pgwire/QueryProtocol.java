@@ -94,6 +94,9 @@ final class QueryProtocol {
 
       writer.sendReady(session.getParameters(), session.getStatus());
     }
+    if (!isRequestOpen) {
+      objects.releaseCatalog();
+    }
     flushPendingError();
     return true;
   }
@@ -208,7 +211,7 @@ final class QueryProtocol {
     inserts.flushUnlessExtendedBy(prepared.statement());
     List<Boolean> formats = message.readFormats();
     List<byte @Nullable []> values = message.<byte @Nullable []>readList(message::readValue);
-    List<Integer> typeOids = prepared.parameterTypeOids();
+    List<Integer> typeOids = session.resolveParameterTypes(prepared);
     if (values.size() != typeOids.size()
         || (formats.size() > 1 && formats.size() != values.size())) {
       throw new QueryException(

@@ -192,6 +192,11 @@ public final class LocalEvaluator {
     return value != null ? value : readServerParameter(name, parameters.toSettings());
   }
 
+  int findTypeOid(ValueType type, SessionSettings settings) {
+    return Integer.parseUnsignedInt(
+        queryValue(Command.of("SELECT $1::regtype::oid", type.name()), settings));
+  }
+
   String readServerParameter(String name, SessionSettings settings) {
     return queryValue(Command.of("SELECT pg_catalog.current_setting($1)", name), settings);
   }

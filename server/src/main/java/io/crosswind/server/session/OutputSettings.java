@@ -13,7 +13,7 @@ import io.crosswind.server.query.AnalyzedQuery;
 import java.util.regex.Pattern;
 
 /** Decides where DateStyle and extra_float_digits make the text of a value lossy. */
-final class OutputSettings {
+public final class OutputSettings {
   /**
    * Other styles than ISO abbreviate zones, and may swap day and month. A user type may hide any
    * type.
@@ -29,7 +29,7 @@ final class OutputSettings {
   private OutputSettings() {}
 
   /** Returns whether values of {@code type} that are printed under {@code settings} parse back. */
-  static boolean isLossless(ValueType type, SessionSettings settings) {
+  public static boolean isLossless(ValueType type, SessionSettings settings) {
     return (settings.dateStyle().startsWith("ISO") || !DATE_TYPE.matcher(type.name()).find())
         && (settings.extraFloatDigits() > 0 || !FLOAT_TYPE.matcher(type.name()).find());
   }

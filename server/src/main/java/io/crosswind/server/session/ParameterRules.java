@@ -26,7 +26,9 @@ final class ParameterRules {
       "enable_\\w+|jit\\w*|\\w+_cost|max_parallel_\\w+|tcp_\\w+|(maintenance_)?work_mem|temp_buffers"
           + "|lock_timeout|idle_\\w+_timeout|row_security|synchronous_commit|synchronize_seqscans"
           + "|check_function_bodies|escape_string_warning|plan_cache_mode|cursor_tuple_fraction"
-          + "|effective_\\w+|\\w+_collapse_limit|(default_)?transaction_deferrable";
+          + "|effective_\\w+|\\w+_collapse_limit|(default_)?transaction_deferrable"
+          + "|hash_mem_multiplier|geqo\\w*|min_parallel_\\w+|parallel_leader_participation|constraint_exclusion"
+          + "|default_statistics_target|recursive_worktable_factor|client_connection_check_interval";
 
   private ParameterRules() {}
 
@@ -63,7 +65,11 @@ final class ParameterRules {
           yield evaluator.normalizeSetting(name, value, current.toSettings());
         }
         String fixedValue = evaluator.readParameter(name, current);
-        if (!Ascii.equalsIgnoreCase(value, fixedValue)) {
+        boolean isUnchanged =
+            fixedValue.matches("on|off")
+                ? parseBoolean(name, value) == fixedValue.equals("on")
+                : Ascii.equalsIgnoreCase(value, fixedValue);
+        if (!isUnchanged) {
           throw new QueryException(
               SqlState.FEATURE_NOT_SUPPORTED,
               "parameter \"%s\" cannot be changed from \"%s\"".formatted(name, fixedValue));

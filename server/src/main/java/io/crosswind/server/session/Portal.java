@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement with its parameter values and, once it runs, its remaining rows. */
 public final class Portal {
-  final PreparedStatement prepared;
+  PreparedStatement prepared;
   final List<@Nullable String> parameterValues;
   final SessionParameters parameters;
   private final List<ResultColumn> columns;
@@ -67,6 +67,11 @@ public final class Portal {
 
   public long countParameterCharacters() {
     return parameterValues.stream().mapToLong(value -> value == null ? 0 : value.length()).sum();
+  }
+
+  void startRows(RowStream newRows) {
+    rows = newRows;
+    prepared = prepared.releaseCatalog();
   }
 
   void closeRows() {

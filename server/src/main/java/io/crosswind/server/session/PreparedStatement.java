@@ -2,6 +2,7 @@ package io.crosswind.server.session;
 
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryContext;
+import io.crosswind.server.query.RetainedQueries;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,16 @@ public record PreparedStatement(
       @Nullable AnalyzedQuery query,
       long receivedNanos) {
     this(statement, parameterTypeOids, query, QueryContext.EMPTY, receivedNanos);
+  }
+
+  /** Returns a copy that retains no catalog, and must be analyzed again before it runs. */
+  PreparedStatement releaseCatalog() {
+    return new PreparedStatement(
+        statement,
+        parameterTypeOids,
+        query == null ? null : RetainedQueries.releaseCatalog(query),
+        context,
+        receivedNanos - 1);
   }
 
   AnalyzedQuery getQuery() {

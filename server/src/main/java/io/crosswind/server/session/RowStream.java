@@ -23,10 +23,10 @@ final class RowStream implements AutoCloseable {
   /** How long a query that may have delivered all its rows can still succeed after the close. */
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
-  private final BatchSource source;
+  private BatchSource source;
   private final CancellationToken cancellation;
-  private final Runnable closeAction;
-  private final Runnable endListener;
+  private Runnable closeAction;
+  private Runnable endListener;
   private @Nullable CompletableFuture<Optional<Batch>> nextBatch;
   private @Nullable Batch batch;
   private int nextRow;
@@ -70,8 +70,7 @@ final class RowStream implements AutoCloseable {
           nextRow = 0;
         }
         if (batch == null) {
-          close();
-          endListener.run();
+          finishRows();
         } else {
           int startRow = nextRow;
           nextRow += (int) Math.min(batch.rowCount() - startRow, maxRowCount - rowCount);
@@ -96,13 +95,19 @@ final class RowStream implements AutoCloseable {
    * A query succeeds only when its end is read, which a client with all its rows may never ask for.
    */
   private void readAhead() {
+    BatchSource rows = source;
     nextBatch =
         CompletableFuture.supplyAsync(
-            () -> Optional.ofNullable(source.readBatch()), Thread::startVirtualThread);
+            () -> Optional.ofNullable(rows.readBatch()), Thread::startVirtualThread);
     if (cancellation.await(detectEnd(nextBatch, END_TIMEOUT))) {
-      close();
-      endListener.run();
+      finishRows();
     }
+  }
+
+  private void finishRows() {
+    Runnable listener = endListener;
+    close();
+    listener.run();
   }
 
   private static CompletableFuture<Boolean> detectEnd(
@@ -137,6 +142,10 @@ final class RowStream implements AutoCloseable {
             detectEnd(nextBatch, CLOSE_TIMEOUT)
                 .thenRunAsync(closeAction, Thread::startVirtualThread);
       }
+      // The portal may outlive its query, which retains a plan and a catalog.
+      source = () -> null;
+      closeAction = () -> {};
+      endListener = () -> {};
     }
   }
 }

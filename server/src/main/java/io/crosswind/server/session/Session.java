@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -32,6 +33,7 @@ public final class Session implements AutoCloseable {
       QueryError.ofCancellation("canceling statement due to user request");
 
   static final int TEXT_OID = 25;
+  private static final int FIRST_USER_OID = 16_384;
   private static final String SQL_STATE_WARNING = "01000";
 
   private final QueryDispatcher dispatcher;
@@ -330,13 +332,29 @@ public final class Session implements AutoCloseable {
     receivedNanos = System.nanoTime();
   }
 
+  /**
+   * Returns the current OIDs of the parameters' types. An imported type's OID changes if it is
+   * created again.
+   */
+  public List<Integer> resolveParameterTypes(PreparedStatement prepared) {
+    List<Integer> typeOids = new ArrayList<>(prepared.parameterTypeOids());
+    for (int index = 0; index < typeOids.size() && prepared.query() != null; index++) {
+      ValueType type = prepared.getQuery().parameterTypes().get(index);
+      if (Integer.compareUnsigned(typeOids.get(index), FIRST_USER_OID) >= 0) {
+        typeOids.set(
+            index, dispatcher.getEvaluator().findTypeOid(type, getParameters().toSettings()));
+      }
+    }
+    return typeOids;
+  }
+
   /** Analyzes a statement of an earlier request again: the catalog or settings may have changed. */
   private PreparedStatement refreshAnalysis(PreparedStatement prepared) {
     if (prepared.query() == null || prepared.receivedNanos() == receivedNanos) {
       return prepared;
     }
     PreparedStatement refreshed =
-        prepareStatement(prepared.statement(), prepared.parameterTypeOids());
+        prepareStatement(prepared.statement(), resolveParameterTypes(prepared));
     if (!refreshed.getQuery().columns().equals(prepared.getQuery().columns())) {
       throw new QueryException(RESULT_TYPE_CHANGED);
     }
@@ -358,7 +376,7 @@ public final class Session implements AutoCloseable {
                   portal.prepared.context(),
                   request);
       if (limitedQuery.isPresent()) {
-        portal.rows = startQuery(portal, limitedQuery.get());
+        portal.startRows(startQuery(portal, limitedQuery.get()));
         readLimit = Long.MAX_VALUE;
       }
     }
@@ -368,10 +386,10 @@ public final class Session implements AutoCloseable {
 
   private long sendRows(Portal portal, long maxRowCount, RowSink sink) {
     if (portal.rows == null) {
-      portal.rows = openRows(portal);
+      portal.startRows(openRows(portal));
     }
     sink.startRows();
-    long rowCount = portal.rows.transferRows(maxRowCount, sink, request);
+    long rowCount = Objects.requireNonNull(portal.rows).transferRows(maxRowCount, sink, request);
     sink.finishRows();
     return rowCount;
   }
@@ -465,7 +483,7 @@ public final class Session implements AutoCloseable {
             new Portal(select, origin.parameterValues, origin.parameters, columns, binaryColumns));
     cursor.byteaColumns = BinaryColumnRewriter.selectColumns(columns, binaryColumns);
     try {
-      cursor.rows = openRows(cursor);
+      cursor.startRows(openRows(cursor));
     } catch (QueryException failure) {
       objects.closePortal(name);
       throw failure;

@@ -19,6 +19,9 @@ public final class SessionObjects {
   private final Map<String, Portal> portals = new HashMap<>();
   private final MemoryAccount memory;
 
+  /** The only statement that may retain the catalog of its analysis. */
+  private String latestStatementName = "";
+
   SessionObjects(MemoryAccount memory) {
     this.memory = memory;
   }
@@ -36,7 +39,14 @@ public final class SessionObjects {
           "a session may have at most %d prepared statements".formatted(MAX_STATEMENT_COUNT));
     }
     memory.addBytes(estimateByteCount(name, statement));
+    releaseCatalog();
     statements.put(name, statement);
+    latestStatementName = name;
+  }
+
+  /** Must be called before the client may pause. */
+  public void releaseCatalog() {
+    statements.computeIfPresent(latestStatementName, (_, statement) -> statement.releaseCatalog());
   }
 
   public PreparedStatement getStatement(String name) {

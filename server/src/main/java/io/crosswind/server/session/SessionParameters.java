@@ -116,6 +116,11 @@ public record SessionParameters(Map<String, String> values) {
         getValue("search_path"));
   }
 
+  long estimateByteCount() {
+    int entryByteCount = 32;
+    return values.values().stream().mapToLong(value -> entryByteCount + value.length()).sum();
+  }
+
   List<String> listSearchPath() {
     return parseSearchPath(getValue("search_path"));
   }

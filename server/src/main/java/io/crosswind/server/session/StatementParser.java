@@ -7,6 +7,9 @@ import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +21,7 @@ public final class StatementParser {
   /** The maximum length of the SQL text of one request, in characters. */
   public static final int MAX_SQL_LENGTH = 1 << 20;
 
+  private static final int MAX_IDENTIFIER_BYTE_COUNT = 63;
   private static final Set<String> WRITE_KEYWORDS =
       Set.of(
           "insert",
@@ -60,10 +64,11 @@ public final class StatementParser {
 
   /** Returns the non-empty statements of {@code sql}, without their semicolons. */
   public static List<SqlFragment> splitStatements(String sql) {
-    if (sql.length() > MAX_SQL_LENGTH) {
+    int characterCount = sql.codePointCount(0, sql.length());
+    if (characterCount > MAX_SQL_LENGTH) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "SQL text has %d characters, the limit is %d".formatted(sql.length(), MAX_SQL_LENGTH));
+          "SQL text has %d characters, the limit is %d".formatted(characterCount, MAX_SQL_LENGTH));
     }
     // Editors on Windows start a file with a byte order mark, which clients pass on.
     var lexer =
@@ -164,7 +169,7 @@ public final class StatementParser {
           }
           case "commit", "end" -> parseEnd(true);
           case "rollback", "abort" -> parseEnd(false);
-          case "savepoint" -> new Statement.Savepoint(tokens.readIdentifier());
+          case "savepoint" -> new Statement.Savepoint(truncateIdentifier(tokens.readIdentifier()));
           case "release" -> new Statement.Release(readSavepointName());
           default -> SessionFunctionParser.parseSelect(text).orElse(new Statement.Select(text));
         };
@@ -350,7 +355,15 @@ public final class StatementParser {
 
   private String readSavepointName() {
     tokens.acceptTokens("savepoint");
-    return tokens.readIdentifier();
+    return truncateIdentifier(tokens.readIdentifier());
+  }
+
+  private static String truncateIdentifier(String name) {
+    CharBuffer characters = CharBuffer.wrap(name);
+    StandardCharsets.UTF_8
+        .newEncoder()
+        .encode(characters, ByteBuffer.allocate(MAX_IDENTIFIER_BYTE_COUNT), true);
+    return name.substring(0, characters.position());
   }
 
   private @Nullable String readNameOrAll() {

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  */
 final class Transaction {
   private static final int MAX_SAVEPOINT_COUNT = 10_000;
+  private static final int SAVEPOINT_BYTE_COUNT = 200;
 
   /**
    * @param effective the values in force, SET LOCAL included
@@ -31,7 +32,7 @@ final class Transaction {
       TemporaryTables tables,
       PendingViews views) {}
 
-  private record Savepoint(String name, Values values, long number) {}
+  private record Savepoint(String name, Values values, long number, long byteCount) {}
 
   private final List<Savepoint> savepoints = new ArrayList<>();
 
@@ -166,20 +167,17 @@ final class Transaction {
       case Statement.End(boolean isCommit, boolean isChained) -> endBlock(isCommit, isChained);
       case Statement.Savepoint(String name) -> {
         requireBlock("SAVEPOINT");
-        if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
-          savepoints.removeFirst();
-        }
-        savepoints.add(new Savepoint(name, values, ++createdSavepointCount));
+        addSavepoint(name);
         yield "SAVEPOINT";
       }
       case Statement.Release(String name) -> {
         requireBlock("RELEASE SAVEPOINT");
-        savepoints.subList(findSavepointIndex(name), savepoints.size()).clear();
+        removeSavepoints(findSavepointIndex(name), savepoints.size());
         yield "RELEASE";
       }
       case Statement.RollbackTo(String name) -> {
         requireBlock("ROLLBACK TO SAVEPOINT");
-        savepoints.subList(findSavepointIndex(name) + 1, savepoints.size()).clear();
+        removeSavepoints(findSavepointIndex(name) + 1, savepoints.size());
         objects.closePortalsAfterSavepoint(savepoints.getLast().number());
         values = savepoints.getLast().values();
         status = TransactionStatus.IN_BLOCK;
@@ -235,11 +233,35 @@ final class Transaction {
     }
 
     values = committed;
-    savepoints.clear();
+    removeSavepoints(0, savepoints.size());
     if (chargedByteCount > 0) {
       changeValues(committed);
     }
     objects.closeTransactionPortals(isCommitted);
+  }
+
+  /** Charges the savepoint, and the parameters that the previous one does not retain too. */
+  private void addSavepoint(String name) {
+    if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
+      removeSavepoints(0, 1);
+    }
+    Set<SessionParameters> parameters = Sets.newIdentityHashSet();
+    parameters.addAll(List.of(values.effective(), values.pending()));
+    if (!savepoints.isEmpty()) {
+      parameters.remove(savepoints.getLast().values().effective());
+      parameters.remove(savepoints.getLast().values().pending());
+    }
+    long byteCount =
+        SAVEPOINT_BYTE_COUNT
+            + parameters.stream().mapToLong(SessionParameters::estimateByteCount).sum();
+    tableMemory.addBytes(byteCount);
+    savepoints.add(new Savepoint(name, values, ++createdSavepointCount, byteCount));
+  }
+
+  private void removeSavepoints(int startIndex, int endIndex) {
+    List<Savepoint> removed = savepoints.subList(startIndex, endIndex);
+    removed.forEach(savepoint -> tableMemory.addBytes(-savepoint.byteCount()));
+    removed.clear();
   }
 
   private int findSavepointIndex(String name) {

@@ -29,7 +29,7 @@ record ViewWriter(
     Client client,
     Consumer<Notice> notices) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewWriter.class);
-  private static final int MAX_VIEW_COUNT_PER_USER = 100;
+
   private static final int MAX_NAME_BYTE_COUNT = 63;
 
   /** Every node keeps each view with the views in it expanded. */
@@ -112,10 +112,10 @@ record ViewWriter(
     if (previous != null) {
       checkOwner(previous);
     } else if (current.values().stream().filter(view -> view.owner().equals(ownerKey)).count()
-        >= MAX_VIEW_COUNT_PER_USER) {
+        >= SavedView.MAX_COUNT_PER_OWNER) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a user may own at most %d views".formatted(MAX_VIEW_COUNT_PER_USER));
+          "a user may own at most %d views".formatted(SavedView.MAX_COUNT_PER_OWNER));
     }
     String owner = previous == null ? ownerKey : previous.owner();
     ViewDefinition definition = requests.defineView(client, create, portal, cancellation);

@@ -82,6 +82,7 @@ final class WriteParser {
       case "analyze", "analyse" -> parseChange("ANALYZE");
       case "alter" -> {
         requireTokens("table");
+        tokens.acceptTokens("if", "exists");
         yield parseChange("ALTER TABLE");
       }
       case "drop" -> parseDrop();

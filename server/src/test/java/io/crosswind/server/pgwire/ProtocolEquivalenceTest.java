@@ -173,6 +173,20 @@ class ProtocolEquivalenceTest {
         "SELECT " + selectList, "SET IntervalStyle = sql_standard; SET bytea_output = escape");
   }
 
+  @Test
+  void encodesBinaryValuesThatLossySettingsDoNotAffect() throws IOException {
+    assertSameBinaryRows(
+        "SELECT ARRAY[id], joined_on FROM customers WHERE id = 1", "SET extra_float_digits = 0");
+    assertSameBinaryRows(
+        "SELECT id / 3::float8, id * interval '1 day' FROM customers WHERE id = 1",
+        "SET DateStyle = German");
+  }
+
+  @Test
+  void limitsTextByCharacters() throws IOException {
+    assertSameResponses(List.of("SELECT octet_length('%s')".formatted("😀".repeat(600_000))));
+  }
+
   @Property(tries = 10, seed = "1")
   void encodesRandomNumbersAndTimesLikePostgres(@ForAll @IntRange(max = 1_000_000) int seed)
       throws IOException {

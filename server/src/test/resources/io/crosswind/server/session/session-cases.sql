@@ -239,3 +239,16 @@ SELECT * FROM dated, date
 -- A temporary table can be sampled.
 CREATE TEMP TABLE t AS TABLE staff
 SELECT (SELECT count(*) FROM t TABLESAMPLE BERNOULLI (0)), count(*) FROM t TABLESAMPLE SYSTEM (100)
+
+-- Parameters that cannot change an answer are accepted.
+SET hash_mem_multiplier = 3; SET geqo = off; SET min_parallel_table_scan_size = 0; SET standard_conforming_strings = true
+
+-- The name of a savepoint is truncated to 63 bytes.
+BEGIN
+SAVEPOINT s23456789012345678901234567890123456789012345678901234567890123_first
+ROLLBACK TO s23456789012345678901234567890123456789012345678901234567890123_second
+
+-- ALTER TABLE accepts IF EXISTS.
+CREATE TEMP TABLE t AS SELECT 1 AS a
+ALTER TABLE IF EXISTS t ADD b int
+TABLE t
