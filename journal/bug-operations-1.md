@@ -14,5 +14,5 @@ not compared.
 
 **Test.** `MixedConfigurationTest` and `StageAssumptionsTest`.
 
-**Cost.** While nodes differ in a source's role or address, or in the locale, the affected queries wait, and fail with 40001 after
+**Cost.** While nodes differ in a source's address, or in the locale, the affected queries wait, and fail with 40001 after
 20 s. The checks' time was not measured.

@@ -5,7 +5,7 @@ package io.crosswind.planner.schema;
  *
  * @param hasLogicalLocale whether its encoding, its default collation and that collation's version
  *     are those of the logical schema
- * @param identity the role and address in the configuration that the catalog was built from
+ * @param identity as of the configuration that the catalog was built from
  */
 public record SourceProfile(
     String name,
@@ -13,7 +13,15 @@ public record SourceProfile(
     boolean hasLogicalLocale,
     String encoding,
     ServerEnvironment environment,
-    String identity) {
+    Identity identity) {
+
+  /**
+   * What a source's name means in one configuration file.
+   *
+   * @param address the primary's host, port and database
+   * @param tablesHash a hash of the file's {@code tables}
+   */
+  public record Identity(String address, String role, int tablesHash) {}
 
   /** Creates the profile of a database that is not a configured source. */
   public SourceProfile(
@@ -22,7 +30,7 @@ public record SourceProfile(
       boolean hasLogicalLocale,
       String encoding,
       ServerEnvironment environment) {
-    this(name, majorVersion, hasLogicalLocale, encoding, environment, "");
+    this(name, majorVersion, hasLogicalLocale, encoding, environment, new Identity("", "", 0));
   }
 
   /** Creates a profile whose environment has not been read from a server. */

@@ -1,5 +1,7 @@
 package io.crosswind.server.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.crosswind.planner.error.QueryError;
@@ -14,6 +16,7 @@ import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.SourceConfig;
 import io.crosswind.server.config.TableConfig;
+import io.crosswind.server.source.SourceIdentity;
 import io.crosswind.server.source.SourceSchema;
 import java.util.Collection;
 import java.util.Collections;
@@ -70,8 +73,12 @@ final class CatalogMerger {
     }
 
     Map<String, SourceProfile> profiles = new LinkedHashMap<>();
+    Map<String, SourceProfile.Identity> identities = SourceIdentity.mapIdentities(config);
     for (SourceConfig source : config.sources()) {
-      profiles.put(source.name(), createProfile(source, schemas.get(source.name()), locale));
+      String name = source.name();
+      profiles.put(
+          name,
+          createProfile(name, requireNonNull(identities.get(name)), schemas.get(name), locale));
     }
     List<Object> definitions =
         List.of(
@@ -105,17 +112,19 @@ final class CatalogMerger {
   }
 
   private static SourceProfile createProfile(
-      SourceConfig source, @Nullable SourceSchema schema, DatabaseLocale locale) {
+      String source,
+      SourceProfile.Identity identity,
+      @Nullable SourceSchema schema,
+      DatabaseLocale locale) {
     return schema == null
-        ? new SourceProfile(
-            source.name(), 0, false, "UTF8", ServerEnvironment.UNKNOWN, source.formatIdentity())
+        ? new SourceProfile(source, 0, false, "UTF8", ServerEnvironment.UNKNOWN, identity)
         : new SourceProfile(
-            source.name(),
+            source,
             schema.majorVersion(),
             Locales.hasLocale(schema, locale),
             schema.encoding(),
             schema.environment(),
-            source.formatIdentity());
+            identity);
   }
 
   private static long hashSchema(List<Object> definitions, Collection<LogicalTable> tables) {

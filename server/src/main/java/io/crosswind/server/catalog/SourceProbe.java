@@ -1,5 +1,7 @@
 package io.crosswind.server.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
@@ -9,12 +11,13 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
-import io.crosswind.server.config.SourceConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.source.SourceGateway;
 import io.crosswind.server.source.SourceIdentity;
@@ -44,7 +47,8 @@ public final class SourceProbe {
   private static final Duration SHARING_INTERVAL = Duration.ofMillis(10);
 
   /** {@code identity} is that of the server's {@code source} in the caller's catalog. */
-  public record Request(String source, String server, String identity, List<TableVersion> tables) {}
+  public record Request(
+      String source, String server, SourceProfile.Identity identity, List<TableVersion> tables) {}
 
   /** {@code change} is null if the tables are as the caller assumes, or cannot be read. */
   public record Response(boolean isReachable, @Nullable QueryError change) {}
@@ -52,6 +56,7 @@ public final class SourceProbe {
   private final Membership membership;
   private final Exchange exchange;
   private final SourceGateway gateway;
+  private final SharedReads<Request, List<Long>> hashReads;
   private final Map<Request, CompletableFuture<Response>> unsentRequests =
       new ConcurrentHashMap<>();
   private final Cache<Request, Boolean> recentRequests =
@@ -61,6 +66,9 @@ public final class SourceProbe {
     this.membership = membership;
     this.exchange = exchange;
     this.gateway = gateway;
+    hashReads =
+        new SharedReads<>(
+            request -> gateway.readDefinitionHashes(request.server(), request.tables()));
     exchange.registerCallHandler(Request.class, (_, request) -> serveRequest(request));
   }
 
@@ -106,12 +114,16 @@ public final class SourceProbe {
    * Blocks. Returns whether any server of {@code source} answers its gateway, or the successor of a
    * failed one.
    */
-  public boolean isReachable(SourceConfig source) {
+  public boolean isReachable(String source) {
+    ClusterConfig config = gateway.getConfig();
+    Map<String, SourceProfile.Identity> identities = SourceIdentity.mapIdentities(config);
     List<CompletableFuture<Response>> responses =
-        source.servers().stream()
+        config.listServers().stream()
+            .filter(server -> server.source().equals(source))
             .map(server ->
                 sendRequest(
-                    new Request(source.name(), server.name(), source.formatIdentity(), List.of())))
+                    new Request(
+                        source, server.name(), requireNonNull(identities.get(source)), List.of())))
             .toList();
     return responses.stream().anyMatch(response -> response.join().isReachable());
   }
@@ -144,7 +156,7 @@ public final class SourceProbe {
     try {
       SourceIdentity.checkIdentity(
           config, request.source(), request.identity(), membership.getLocalNode());
-      List<Long> hashes = gateway.readDefinitionHashes(request.server(), request.tables());
+      List<Long> hashes = new CancellationToken().await(hashReads.requestRead(request));
       SourceIdentity.checkIdentity(
           gateway.getConfig(), request.source(), request.identity(), membership.getLocalNode());
       return new Response(

@@ -7,12 +7,4 @@ import java.util.List;
  *
  * @param servers the primary, which has the source's name, followed by the replicas
  */
-public record SourceConfig(String name, List<ServerConfig> servers) {
-  /**
-   * Returns the role and the primary's database, which together decide what rows the source has.
-   */
-  public String formatIdentity() {
-    SourceUrl url = servers.getFirst().url();
-    return url.user() + "@" + url.formatAddress();
-  }
-}
+public record SourceConfig(String name, List<ServerConfig> servers) {}

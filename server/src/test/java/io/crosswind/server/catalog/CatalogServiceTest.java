@@ -277,11 +277,10 @@ class CatalogServiceTest {
     ClusterConfig config = createConfig("missing", TABLES);
     SourceProbe probe = startNode(config, "n1").getSourceProbe();
     var isReachable =
-        CompletableFuture.supplyAsync(
-            () -> probe.isReachable(config.sources().getFirst()), Thread::startVirtualThread);
+        CompletableFuture.supplyAsync(() -> probe.isReachable("a"), Thread::startVirtualThread);
     startNode(config, "n0");
     assertThat(isReachable.get()).isTrue();
-    assertThat(probe.isReachable(config.sources().getLast())).isFalse();
+    assertThat(probe.isReachable("b")).isFalse();
   }
 
   @Test

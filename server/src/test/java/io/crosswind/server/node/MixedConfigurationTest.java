@@ -79,4 +79,16 @@ class MixedConfigurationTest {
       assertThat(cluster.runQuery(0, "SELECT min(next_id) FROM orders")).isEqualTo("2");
     }
   }
+
+  @Test
+  void queriesRunWhileNodesRotateToASecondRole() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(2)) {
+      cluster.waitForGateways();
+      cluster
+          .getSource()
+          .executeScript("postgres", "CREATE ROLE second_reader LOGIN IN ROLE reader");
+      cluster.updateConfig(0, text -> text.replace("reader@", "second_reader@"));
+      assertThat(cluster.runQuery(0, "SELECT count(*) FROM orders")).isEqualTo("40000");
+    }
+  }
 }

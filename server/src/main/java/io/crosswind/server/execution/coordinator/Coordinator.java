@@ -183,12 +183,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
 
   @Override
   public boolean isSourceReachable(String source) {
-    return services
-        .config()
-        .get()
-        .findSource(source)
-        .filter(services.catalogService().getSourceProbe()::isReachable)
-        .isPresent();
+    return services.catalogService().getSourceProbe().isReachable(source);
   }
 
   @Override

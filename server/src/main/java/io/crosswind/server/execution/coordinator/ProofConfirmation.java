@@ -27,7 +27,7 @@ record ProofConfirmation(Map<String, CompletableFuture<SourceProbe.Response>> re
     Map<String, CompletableFuture<SourceProbe.Response>> responses = new TreeMap<>();
     mapProvenPartitions(query, services)
         .forEach((source, tables) -> {
-          String identity = requireNonNull(query.catalog().sources().get(source)).identity();
+          var identity = requireNonNull(query.catalog().sources().get(source)).identity();
           responses.put(
               source,
               services

@@ -6,17 +6,27 @@ import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.Route;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.execution.stream.RouteChange;
+import io.crosswind.server.execution.stream.StreamStatus;
 import io.crosswind.server.telemetry.Telemetry;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 
-/** Records the first change of route between each two nodes as a switch. Not thread-safe. */
+/**
+ * Records as switches the first change of route between each two nodes, and each later one that
+ * follows the failure or return of their link. Not thread-safe.
+ */
 final class RouteChanges {
   private final RunningPlan runningPlan;
   private final Telemetry telemetry;
   private final Set<List<String>> recordedPairs = new HashSet<>();
+  private final Map<List<String>, LinkOutageTracker> trackersByPair = new HashMap<>();
+
+  /** The pairs whose last recorded change was to a relay. */
+  private final Set<List<String>> relayedPairs = new HashSet<>();
 
   RouteChanges(RunningPlan runningPlan, Telemetry telemetry) {
     this.runningPlan = runningPlan;
@@ -24,12 +34,56 @@ final class RouteChanges {
   }
 
   void observeStream(StreamEntry stream) {
+    boolean isFirstChange = tryRecordFirstChange(stream);
+    StreamStatus status = stream.getStatus();
+    if (!stream.isRemote() || status.wireByteCount() == 0 || status.isComplete()) {
+      return;
+    }
+    String fromNode = stream.producer.stage.site().node();
+    List<String> pair = List.of(fromNode, stream.targetNode);
+    String relay = status.lastRelay();
+    boolean isChange =
+        trackersByPair
+            .computeIfAbsent(pair, _ -> new LinkOutageTracker())
+            .observeRoute(
+                relay != null,
+                () ->
+                    telemetry
+                        .getCostModel()
+                        .getState()
+                        .getLink(fromNode, stream.targetNode)
+                        .isUp());
+    if (!isChange || isFirstChange || (relay != null && !relayedPairs.add(pair))) {
+      return;
+    }
+    if (relay == null) {
+      relayedPairs.remove(pair);
+    }
+    recordedPairs.add(pair);
+    runningPlan.recordSwitch(
+        SwitchKind.RELAY,
+        "rows from %s to %s: %s"
+            .formatted(
+                fromNode,
+                stream.targetNode,
+                relay == null
+                    ? "the link has returned; now sent directly"
+                    : "the link is down; now sent through " + relay),
+        List.of(stream.producer.number),
+        List.of(),
+        0);
+  }
+
+  private boolean tryRecordFirstChange(StreamEntry stream) {
     RouteChange change = stream.getStatus().routeChange();
     String fromNode = stream.producer.stage.site().node();
     if (change == null
         || !(change.isResend() || avoidsDegradedLink(fromNode, stream, change))
         || !recordedPairs.add(List.of(fromNode, stream.targetNode))) {
-      return;
+      return false;
+    }
+    if (change.relay() != null) {
+      relayedPairs.add(List.of(fromNode, stream.targetNode));
     }
     String reason =
         String.format(
@@ -47,6 +101,7 @@ final class RouteChanges {
         List.of(stream.producer.number),
         List.of(),
         predictGainSeconds(fromNode, stream));
+    return true;
   }
 
   /**

@@ -8,6 +8,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.telemetry.Telemetry;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +81,7 @@ public final class OutboundStream {
     long sentByteCount = 0;
     boolean isLast = false;
     int sequence = 0;
+    Set<Site> sentSites = new HashSet<>();
     while (!isLast) {
       List<EncodedBatch> encodedBatches = new ArrayList<>();
       long textByteCount = 0;
@@ -99,6 +101,9 @@ public final class OutboundStream {
           payloads.hasNext(); ) {
         StreamChunk.Payload payload = payloads.next();
         boolean isLastChunk = isLast && !payloads.hasNext();
+        // A consumer may end before the last chunk, so a snapshot also travels with its first rows.
+        Map<Site, SnapshotReport> current = snapshots.get();
+        boolean hasNewSnapshot = sentSites.addAll(current.keySet());
         cancellation.await(resumption);
         var chunk =
             new StreamChunk(
@@ -107,7 +112,7 @@ public final class OutboundStream {
                 sequence++,
                 isLastChunk,
                 payload.batches(),
-                isLastChunk ? snapshots.get() : Map.of(),
+                isLastChunk || hasNewSnapshot ? current : Map.of(),
                 null,
                 payload.content(),
                 0);

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param collationDefinitions likewise
  */
 public record StageAssumptions(
-    @Nullable String sourceIdentity,
+    SourceProfile.@Nullable Identity sourceIdentity,
     @Nullable DatabaseLocale locale,
     List<UserType> types,
     List<String> collationDefinitions) {
