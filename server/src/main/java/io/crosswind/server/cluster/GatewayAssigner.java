@@ -91,12 +91,15 @@ final class GatewayAssigner {
   private boolean isBusy(String server, String gateway) {
     long nowNanos = System.nanoTime();
     if (membership.isDraining(gateway)) {
-      // Snapshots from after the drain began would keep the server here until the node exits.
+      // Short statements from after the drain began would keep the server here until the node
+      // exits.
       long drainNanos = drainStartNanos.computeIfAbsent(gateway, _ -> nowNanos);
       return nowNanos - drainNanos < MAX_DRAIN_DELAY.toNanos()
           && membership
               .findSnapshotStartNanos(gateway, server)
-              .filter(startNanos -> startNanos - drainNanos < SNAPSHOT_AGE_TOLERANCE.toNanos())
+              .filter(startNanos ->
+                  startNanos - drainNanos < SNAPSHOT_AGE_TOLERANCE.toNanos()
+                      || nowNanos - startNanos > MAX_DISCARDED_SNAPSHOT_AGE.toNanos())
               .isPresent();
     }
     long dueNanos = moveDueNanos.computeIfAbsent(server, _ -> nowNanos);

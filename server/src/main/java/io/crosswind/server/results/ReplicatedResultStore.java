@@ -6,6 +6,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.cluster.QueryLog;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.PeriodicTask;
 import io.crosswind.server.config.ClusterConfig;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +56,7 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
   private final Cache<String, Boolean> expiredNames =
       CacheBuilder.newBuilder().expireAfterWrite(EXPIRED_NAME_RETENTION).build();
   private final List<PeriodicTask> tasks;
+  private volatile Predicate<String> isQueryFinished = _ -> true;
   private volatile Duration queryTimeout = Duration.ZERO;
   private volatile Duration retention = Duration.ZERO;
 
@@ -81,6 +84,18 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
     tasks =
         List.of(
             new PeriodicTask("result-expiry", EXPIRY_INTERVAL, this::deleteExpiredResults), repair);
+  }
+
+  /** Makes each result's retention start only when {@code log} has the end of its query. */
+  public void watchQueryLog(QueryLog log) {
+    isQueryFinished =
+        id -> {
+          try {
+            return log.findQuery(id).map(query -> query.report().state().isFinal()).orElse(true);
+          } catch (QueryException _) {
+            return false;
+          }
+        };
   }
 
   public void updateConfig(ClusterConfig config) {
@@ -210,6 +225,8 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
   private void deleteExpiredResults() {
     replicator.removeAbandonedTransfers();
     try {
+      directory.renewUnconfirmedResults(
+          isQueryFinished, EXPIRY_INTERVAL.plus(MAINTENANCE_INTERVAL));
       directory.storeClock();
     } catch (IOException failure) {
       LOGGER.warn("cannot store the clock of the results: {}", failure.toString());

@@ -1,5 +1,6 @@
 package io.crosswind.server.results;
 
+import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -15,11 +16,13 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -37,17 +40,21 @@ final class ResultDirectory {
   /** Only the wall clock measures a restart, so it counts for at most this long. */
   private static final Duration MAX_COUNTED_DOWNTIME = Duration.ofMinutes(1);
 
+  /** A query normally finishes within this time after its result is stored. */
+  private static final Duration MIN_RENEWED_AGE = Duration.ofSeconds(1);
+
   private final Path clockFile;
   private final Path directory;
   private final Instant startTime;
   private final long startNanos = System.nanoTime();
+  private final Set<String> unconfirmedNames = ConcurrentHashMap.newKeySet();
   private final Set<String> damagedNames = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> commitNanos = new ConcurrentHashMap<>();
 
   ResultDirectory(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory);
     clockFile = directory.resolveSibling(directory.getFileName() + ".clock");
-    startTime = readStoredClock(clockFile);
+    startTime = readStoredClock();
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.toList()) {
         String name = file.getFileName().toString();
@@ -62,13 +69,18 @@ final class ResultDirectory {
   }
 
   /** The file has the clock's last value, and its modification time is the wall clock's. */
-  private static Instant readStoredClock(Path clockFile) throws IOException {
+  private Instant readStoredClock() throws IOException {
     Long storedMillis =
         Files.exists(clockFile)
             ? Longs.tryParse(Files.readString(clockFile, StandardCharsets.ISO_8859_1))
             : null;
     if (storedMillis == null) {
-      return Instant.now();
+      // The clock may have lagged far behind the wall clock, but not behind any file's time.
+      return MoreFiles.listFiles(directory).stream()
+          .filter(file -> NAME_PATTERN.matcher(file.getFileName().toString()).matches())
+          .map(file -> Instant.ofEpochMilli(file.toFile().lastModified()))
+          .max(Comparator.naturalOrder())
+          .orElseGet(Instant::now);
     }
     long downtimeMillis =
         System.currentTimeMillis() - Files.getLastModifiedTime(clockFile).toMillis();
@@ -127,6 +139,27 @@ final class ResultDirectory {
     return List.copyOf(commitNanos.keySet());
   }
 
+  /**
+   * Sets the age of each new result to {@code -margin}, until {@code isQueryFinished} has accepted
+   * the ID of its query. The retention counts from then.
+   */
+  void renewUnconfirmedResults(Predicate<String> isQueryFinished, Duration margin)
+      throws IOException {
+    for (String name : unconfirmedNames) {
+      if (findAge(name)
+          .filter(age -> age.isPositive() && age.compareTo(MIN_RENEWED_AGE) < 0)
+          .isPresent()) {
+        continue;
+      }
+      if (!hasIntactCopy(name) || isQueryFinished.test(name.substring(0, name.lastIndexOf('.')))) {
+        unconfirmedNames.remove(name);
+      } else {
+        commitNanos.replace(name, System.nanoTime() + margin.toNanos());
+        Files.setLastModifiedTime(getPath(name), FileTime.from(readClock().plus(margin)));
+      }
+    }
+  }
+
   /** A damaged file is kept, because the other copy may be damaged in other pages. */
   boolean hasIntactCopy(String name) {
     return commitNanos.containsKey(name)
@@ -171,6 +204,9 @@ final class ResultDirectory {
     Files.move(temporaryPath, getPath(name), StandardCopyOption.ATOMIC_MOVE);
     commitNanos.put(name, System.nanoTime() - age.toNanos());
     damagedNames.remove(name);
+    if (age.isZero()) {
+      unconfirmedNames.add(name);
+    }
     try (FileChannel parent = FileChannel.open(directory)) {
       parent.force(true);
     }
@@ -178,6 +214,7 @@ final class ResultDirectory {
 
   void deleteResult(String name) throws IOException {
     commitNanos.remove(name);
+    unconfirmedNames.remove(name);
     damagedNames.remove(name);
     Files.deleteIfExists(getPath(name));
   }

@@ -296,6 +296,11 @@ class ClusterTest {
           .during(Duration.ofSeconds(3))
           .atMost(Duration.ofSeconds(10))
           .until(() -> membership.findGateway("crm").equals(Optional.of("n0")));
+      ageMillis.set(1_500);
+      await()
+          .during(Duration.ofSeconds(3))
+          .atMost(Duration.ofSeconds(10))
+          .until(() -> membership.findGateway("crm").equals(Optional.of("n0")));
       ageMillis.set(0);
       awaitGateway(gateway, "n1");
     }

@@ -113,6 +113,7 @@ public final class TestCluster implements AutoCloseable {
     var results =
         new ReplicatedResultStore(
             config, directory.resolve(id, "results"), exchange, cluster.getMembership());
+    results.watchQueryLog(cluster.getQueryLog());
     nodes.put(id, new TestNode(exchange, cluster, results));
     exchange.start();
     cluster.start();

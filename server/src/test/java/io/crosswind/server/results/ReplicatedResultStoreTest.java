@@ -19,6 +19,7 @@ import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.query.ResultPage;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -146,6 +147,11 @@ class ReplicatedResultStoreTest {
 
       cluster.startNode("n0");
       assertThat(readValues(cluster.getNode("n0").results(), holders)).containsExactly("value");
+
+      cluster.stopNode("n0");
+      Files.writeString(clockFile, "");
+      cluster.startNode("n0");
+      assertThat(readValues(cluster.getNode("n0").results(), holders)).containsExactly("value");
     }
   }
 
@@ -200,6 +206,40 @@ class ReplicatedResultStoreTest {
           .extracting(failure -> QueryError.fromThrowable(failure).sqlState())
           .isEqualTo("53100");
     }
+  }
+
+  @Test
+  void keepsAResultUntilItsQueryHasFinished() throws IOException {
+    try (var cluster =
+        new TestCluster(
+            directory,
+            TestConfigs.createConfig(
+                directory, 1, "sources: []\nlimits: {result_retention_s: 1}"))) {
+      cluster.getLog("n0").saveQuery(TestCluster.createQuery("q", "n0", null)).join();
+      ResultStore store = cluster.getNode("n0").results();
+      List<String> holders = writeResult(store, List.of("value"));
+
+      await()
+          .during(Duration.ofSeconds(13))
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> Files.exists(directory.resolve("n0", "results", "q.1")));
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> store.readPage("q", 1, holders, null).isPresent());
+    }
+  }
+
+  @Test
+  void keepsTheAgeOfARepairedCopyAcrossARestart() throws IOException {
+    var results = new ResultDirectory(directory.resolve("results"));
+    Path path = Files.createFile(results.getTemporaryPath("q.1", 1));
+    try (FileChannel file = FileChannel.open(path)) {
+      results.publishFile(file, path, "q.1", Duration.ofMinutes(50));
+    }
+    results.storeClock();
+
+    assertThat(new ResultDirectory(directory.resolve("results")).findAge("q.1").orElseThrow())
+        .isGreaterThan(Duration.ofMinutes(49));
   }
 
   private TestCluster startCluster(int nodeCount) throws IOException {

@@ -122,6 +122,9 @@ final class SendWindow {
     /** At most one on each route, oldest first. */
     final List<Copy> copies = new ArrayList<>(1);
 
+    /** When a copy was first seen to have left its first link. */
+    @Nullable Long firstDeliveryNanos;
+
     long firstSentNanos;
     int sendCount;
 
@@ -204,17 +207,20 @@ final class SendWindow {
         && unacknowledged.values().stream()
             .anyMatch(pending ->
                 pending.chunk.getId().executionId() == executionId
-                    && Math.min(nowNanos - pending.firstSentNanos, nowNanos - lastProgressNanos)
-                        > getStallTimeoutNanos(pending));
+                    && isChunkStalled(pending, nowNanos));
   }
 
-  /** One chunk may need longer than the usual timeout on a link that still delivers bytes. */
-  private static long getStallTimeoutNanos(PendingChunk pending) {
-    return pending.copies.stream()
+  /** A chunk may wait long on a first link that delivers bytes, and then on a relay's link. */
+  private boolean isChunkStalled(PendingChunk pending, long nowNanos) {
+    boolean isLinkDelivering =
+        pending.copies.stream()
             .anyMatch(
-                copy -> pending.flow.link.getSilenceNanos(copy.route.relay) < STALL_TIMEOUT_NANOS)
-        ? SLOW_LINK_STALL_TIMEOUT_NANOS
-        : STALL_TIMEOUT_NANOS;
+                copy -> pending.flow.link.getSilenceNanos(copy.route.relay) < STALL_TIMEOUT_NANOS);
+    return isLinkDelivering
+        ? pending.firstDeliveryNanos != null
+            && Math.min(nowNanos - pending.firstDeliveryNanos, nowNanos - lastProgressNanos)
+                > SLOW_LINK_STALL_TIMEOUT_NANOS
+        : nowNanos - pending.firstSentNanos > STALL_TIMEOUT_NANOS;
   }
 
   /** Also forgets the chunks of executions that have been released. */
@@ -236,6 +242,9 @@ final class SendWindow {
         continue;
       }
       Copy copy = pending.copies.getLast();
+      if (pending.firstDeliveryNanos == null && !copy.transmission.isInTransit()) {
+        pending.firstDeliveryNanos = nowNanos;
+      }
       if (Math.min(nowNanos - pending.firstSentNanos, nowNanos - lastProgressNanos)
           > ROUTE_TIMEOUT_NANOS) {
         pending.flow.link.handleFailure();

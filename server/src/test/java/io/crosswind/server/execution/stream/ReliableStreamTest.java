@@ -364,7 +364,11 @@ class ReliableStreamTest {
   void waitsLongerForAChunkWhileItsLinkDeliversBytes() {
     link.silenceNanos = 0;
     var _ = window.sendChunk(createChunk(0, CHUNK_BYTES), false, flow);
-    advanceClock(1_200);
+    advanceClock(6_000);
+    assertThat(window.isStalled(1)).isFalse();
+    link.transmissions.getFirst().tryStart();
+    link.transmissions.getFirst().markDelivered();
+    advanceClock(1_201);
     assertThat(window.isStalled(1)).isFalse();
     advanceClock(1);
     assertThat(window.isStalled(1)).isTrue();
