@@ -58,7 +58,10 @@ final class LocalProfiles {
         local);
   }
 
-  /** A server reports its C library's version unless it has no locale but C and C.UTF-8. */
+  /**
+   * A server reports its C library's version unless it has no locale but C and C.UTF-8, or the
+   * library is not glibc and may sort another locale by bytes.
+   */
   private static boolean hasSameVersion(
       DatabaseLocale locale, SourceProfile source, SourceProfile local) {
     if (locale.builtinLocale() != null) {
@@ -70,7 +73,9 @@ final class LocalProfiles {
     List<String> versions =
         List.of(source.environment().libcVersion(), local.environment().libcVersion());
     return Stream.of(locale.collate(), locale.ctype()).allMatch(name -> name.matches("C|POSIX"))
-        || versions.contains("")
+        || (versions.contains("")
+            && Stream.of(locale.collate(), locale.ctype())
+                .allMatch(name -> name.matches("(C|POSIX)([.].*)?")))
         || versions.getFirst().equals(versions.getLast());
   }
 }

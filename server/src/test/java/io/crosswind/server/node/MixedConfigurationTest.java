@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Queries nodes that hold different configuration files. Node 1 is the gateway of {@code sales}.
@@ -89,6 +90,26 @@ class MixedConfigurationTest {
           .executeScript("postgres", "CREATE ROLE second_reader LOGIN IN ROLE reader");
       cluster.updateConfig(0, text -> text.replace("reader@", "second_reader@"));
       assertThat(cluster.runQuery(0, "SELECT count(*) FROM orders")).isEqualTo("40000");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each private PostgreSQL assigns its own OIDs",
+      withExceptions = AssertionError.class)
+  void importedTypeHasOneOidOnAllNodes() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(2)) {
+      cluster
+          .getSource()
+          .executeScript(
+              "crm", "CREATE TYPE grade AS ENUM ('a'); CREATE TABLE grades (value grade)");
+      cluster.runQuery(0, "TABLE crm.grades");
+      cluster.restartNode(1, text -> text);
+      cluster.waitUntilReady(1);
+      cluster.runQuery(1, "TABLE crm.grades");
+      String sql = "SELECT 'grade'::regtype::oid";
+      assertThat(Long.parseLong(cluster.runQuery(1, sql)))
+          .isEqualTo(Long.parseLong(cluster.runQuery(0, sql)));
     }
   }
 }

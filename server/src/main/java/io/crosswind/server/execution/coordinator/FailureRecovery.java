@@ -119,7 +119,7 @@ final class FailureRecovery {
           runningPlan.hasFixedShape()
               ? moveFailedSites(costModel, progress)
               : PlanningGate.runSearch(
-                  query.request(),
+                  query.request().origin(),
                   services.config().get().limits(),
                   () -> query.planSpace().choosePlan(costModel, progress, query.random()));
     } catch (QueryException noPlan) {

@@ -48,7 +48,10 @@ record PlannedQuery(
 
   /** Plans a query against the conditions now. {@code now} is the value of {@code now()}. */
   static PlannedQuery planQuery(QueryRequest request, Instant now, CoordinatorServices services) {
-    return planQuery(request, now, services, new CancellationToken());
+    return PlanningGate.runSearch(
+        request.origin(),
+        services.config().get().limits(),
+        () -> createPlan(request, now, services));
   }
 
   static PlannedQuery planQuery(
@@ -57,8 +60,8 @@ record PlannedQuery(
       CoordinatorServices services,
       CancellationToken cancellation) {
     return PlanningGate.runSearch(
-        request,
-        services.config().get().limits(),
+        request.origin(),
+        services.config().get().limits().maxQueueMs(),
         cancellation,
         () -> createPlan(request, now, services));
   }

@@ -5,7 +5,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.FairExecutor;
 import io.crosswind.server.concurrent.FairSemaphore;
 import io.crosswind.server.config.LimitsConfig;
-import io.crosswind.server.query.QueryRequest;
+import io.crosswind.server.query.ClientQuery;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +18,7 @@ import java.util.function.Supplier;
  * journal/scale-bursts.md and journal/clients-isolation.md.
  */
 final class PlanningGate {
+  private static final long ACKNOWLEDGED_QUEUE_MILLIS = 60_000;
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final FairSemaphore SEARCHES =
       new FairSemaphore(Math.max(1, CORE_COUNT * 3 / 4), /* reservedPermitCount= */ 8);
@@ -53,23 +54,29 @@ final class PlanningGate {
   private PlanningGate() {}
 
   /**
-   * Runs a search that a query cannot do without. Refuses it after {@code max_queue_ms}. A
+   * Runs a search that a query cannot do without. Refuses it after {@code maxQueueMillis}. A
    * cancellation or timeout interrupts it.
    */
   static <T> T runSearch(
-      QueryRequest request,
-      LimitsConfig limits,
+      ClientQuery request,
+      long maxQueueMillis,
       CancellationToken cancellation,
       Supplier<T> search) {
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.receivedNanos());
     long timeoutMillis =
         request.timeoutMillis() > 0 ? Math.max(1, request.timeoutMillis() - elapsedMillis) : 0;
-    return EXECUTOR.runTask(
-        request.user(), limits.maxQueueMs(), timeoutMillis, cancellation, search);
+    return EXECUTOR.runTask(request.user(), maxQueueMillis, timeoutMillis, cancellation, search);
   }
 
-  static <T> T runSearch(QueryRequest request, LimitsConfig limits, Supplier<T> search) {
-    return runSearch(request, limits, new CancellationToken(), search);
+  /**
+   * Runs the search of a retry or takeover. An acknowledged query is not refused under overload.
+   */
+  static <T> T runSearch(ClientQuery request, LimitsConfig limits, Supplier<T> search) {
+    return runSearch(
+        request,
+        Math.max(limits.maxQueueMs(), ACKNOWLEDGED_QUEUE_MILLIS),
+        new CancellationToken(),
+        search);
   }
 
   /**

@@ -145,7 +145,7 @@ final class QueryTakeover {
     return new RetryBudget(System::nanoTime)
         .retryPlanning(() ->
             PlanningGate.runSearch(
-                query.request(),
+                query.request().origin(),
                 services.config().get().limits(),
                 () -> {
                   CostModel costModel = services.telemetry().getCostModel();
