@@ -93,6 +93,7 @@ public final class Node implements AutoCloseable {
         new ReplicatedResultStore(
             initialConfig, dataDirectory.resolve("results"), exchange, membership);
     closer.register(resultStore::close);
+    resultStore.watchQueryLog(cluster.getQueryLog());
     var spoolFactory = new SpoolFactory(dataDirectory.resolve("spill"), spoolBytes, scratchBytes);
     var driver = new PostgresDriver(System::getenv);
     gateway =

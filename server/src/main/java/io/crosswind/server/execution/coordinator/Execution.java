@@ -160,6 +160,13 @@ final class Execution {
     return recovery.findChangedSource();
   }
 
+  /** Returns whether an unfinished stage of the current plan is on a node that is draining. */
+  synchronized boolean hasDrainingStage() {
+    return graph.listPlanStages().stream()
+        .anyMatch(entry ->
+            !entry.isFinished() && services.membership().isDraining(entry.stage.site().node()));
+  }
+
   synchronized ExecutionSummary summarize() {
     return ExecutionSummary.create(
         graph,
