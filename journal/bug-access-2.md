@@ -11,6 +11,6 @@ rows whose entries were at the stopped source.
 side, or below an aggregate, window or limit. Such a query fails while the source is unreachable. A view that only filters and joins still
 skips.
 
-**Test.** `RewriteConditionTest.listsTheTablesThatHideRowsOfABarrier` and `QueryPolicyTest`.
+**Test.** `RewriteConditionTest.listsTheTablesThatHideRowsOfABarrier` and `SkippedPartitionGrantTest`.
 
 **Cost.** Those views are unavailable during the outage.

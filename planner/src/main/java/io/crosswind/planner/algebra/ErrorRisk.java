@@ -46,6 +46,14 @@ enum ErrorRisk {
       Set.of("substr", "substring", "split_part");
   private static final Pattern POSITIVE_NUMBER = Pattern.compile("[1-9][0-9.]*");
 
+  private static final Set<String> NUMERIC_ARITHMETIC =
+      Set.of("numeric_add", "numeric_sub", "numeric_mul");
+
+  /** A product of 32 numbers of 2,000 digits is within the 131,072 digits of {@code numeric}. */
+  private static final int MAX_ARITHMETIC_DEPTH = 5;
+
+  private static final int MAX_DECLARED_DIGIT_COUNT = 1000;
+
   static ErrorRisk assessNode(Scalar node) {
     return switch (node) {
       case Call call -> call.routine().isLeakproof() ? NONE : assessCall(call);
@@ -89,6 +97,7 @@ enum ErrorRisk {
     }
     String name = routine.name();
     if (TOTAL_FUNCTIONS.contains(routine.implementation())
+        || isBoundedNumber(call, MAX_ARITHMETIC_DEPTH)
         || (ARRAY_SEARCHES.contains(routine.implementation())
             && Types.isOrderedScalar(Types.getElementType(arguments.getFirst().type())))
         || (PATTERN_OPERATORS.contains(name)
@@ -134,5 +143,25 @@ enum ErrorRisk {
         && text != null
         && !Types.isString(type)
         && POSITIVE_NUMBER.matcher(text).matches();
+  }
+
+  /** Returns whether {@code scalar} adds and multiplies only numbers of a limited precision. */
+  private static boolean isBoundedNumber(Scalar scalar, int depth) {
+    return switch (scalar) {
+      case Constant(var text, var _) ->
+          text == null || (text.length() <= MAX_DECLARED_DIGIT_COUNT && text.matches("[-.0-9]+"));
+      case Call call when NUMERIC_ARITHMETIC.contains(call.routine().implementation()) ->
+          depth > 0
+              && call.arguments().stream()
+                  .allMatch(each -> hasDeclaredPrecision(each) || isBoundedNumber(each, depth - 1));
+      default -> false;
+    };
+  }
+
+  private static boolean hasDeclaredPrecision(Scalar number) {
+    return number.type().name().startsWith("numeric(")
+        || (number instanceof Call cast
+            && cast.routine().syntax() == Routine.Syntax.CAST
+            && Types.isInteger(cast.arguments().getFirst().type()));
   }
 }

@@ -31,6 +31,15 @@ final class Guards {
     return passRows(guard, rows, List.of(witness));
   }
 
+  /**
+   * Returns {@code rows} once their stage, which has a {@link
+   * io.crosswind.planner.plan.GuardCondition}, has ended.
+   */
+  Dataset holdRows(Dataset rows) {
+    hasGuard = true;
+    return passRows(new Operation.Guard(0, 0, 0), rows, List.of());
+  }
+
   /** Returns {@code rows} if {@code witness} has none. */
   Dataset requireEmpty(long guardId, Dataset rows, Dataset witness) {
     return addGuard(new Operation.Guard(guardId, Long.MAX_VALUE, 1), rows, witness);
@@ -44,7 +53,7 @@ final class Guards {
             || !Relations.contains(root, SetOperation.class::isInstance)
             || result.getProperties().isOrdered()
         ? result
-        : passRows(new Operation.Guard(0, 0, 0), result, List.of());
+        : holdRows(result);
   }
 
   private Dataset passRows(Operation.Guard guard, Dataset rows, List<Dataset> witnesses) {

@@ -117,7 +117,9 @@ final class LinearSums {
       return addSum(calls, summand);
     }
     if (summand instanceof Case(var conditions, var results, var type)
-        && conditions.stream().allMatch(this::isOutsideMember)) {
+        && conditions.stream().allMatch(this::isOutsideMember)
+        // The member evaluates each result without the conditions that guard it.
+        && results.stream().noneMatch(Scalars::canFail)) {
       List<Scalar> sums = new ArrayList<>();
       for (Scalar result : results) {
         Scalar sum = sumOverGroup(result, calls);

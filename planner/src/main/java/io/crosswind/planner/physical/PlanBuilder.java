@@ -120,9 +120,7 @@ public final class PlanBuilder {
       return sourcePlanner.planStatement(relation, demand.filters());
     }
     if (PostgresPlanner.isRequired(relation)) {
-      return new SubqueryGuard(this, relation)
-          .planOperator(demand)
-          .orElseGet(() -> new PostgresPlanner(this).planOperator(relation, demand.filters()));
+      return new PostgresPlanner(this).planOperator(relation, demand.filters());
     }
     return switch (relation) {
       case Scan _ -> sourcePlanner.planStatement(relation, demand.filters());

@@ -31,6 +31,7 @@ import io.crosswind.planner.dataflow.Feed;
 import io.crosswind.planner.dataflow.Orderings;
 import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.dataflow.Timeline;
+import io.crosswind.planner.plan.GuardCondition;
 import io.crosswind.planner.rules.ArrayJoins;
 import io.crosswind.planner.rules.Decorrelator;
 import io.crosswind.planner.transfer.JoinGraph;
@@ -45,6 +46,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +73,8 @@ final class PostgresPlanner {
    */
   private boolean isGuarded;
 
+  private int subqueryDepth;
+
   PostgresPlanner(PlanBuilder builder) {
     this.builder = builder;
     query = builder.query;
@@ -80,7 +84,7 @@ final class PostgresPlanner {
     return Relations.hasSubquery(operator)
         || (operator instanceof Filter filter && isProduct(filter.input()))
         || (operator instanceof Join join && Relations.isDependent(join))
-        || (operator instanceof Limit limit && mayStopRecursion(limit))
+        || mayStopRecursion(operator)
         || (operator instanceof Recursion && !isTransportable(operator))
         || !Relations.listInputs(operator).stream().allMatch(PostgresPlanner::isTransportable);
   }
@@ -113,6 +117,9 @@ final class PostgresPlanner {
             feeds,
             estimate.withCost(Cost.ZERO.addSeconds(seconds)),
             query.getKey(original, "local"));
+    if (!GuardCondition.listGuardIds(rewritten).isEmpty()) {
+      return builder.guards.holdRows(result);
+    }
     return Relations.contains(rewritten, Relations::isBarrier)
         ? builder.dataflow.forgetOrigins(result)
         : result;
@@ -120,12 +127,30 @@ final class PostgresPlanner {
 
   private Relation rewriteSubtree(Relation relation, List<KeyFilter> filters) {
     if (isInput(relation)) {
+      Optional<Relation> replacement = findReplacement(relation, filters);
+      if (replacement.isPresent()) {
+        return replacement.get();
+      }
       Dataset dataset = builder.planRelation(relation, Demand.of(filters));
       datasets.put(relation, dataset);
       return Relations.project(addInput(dataset), relation.columns());
     }
     Relation joined = query.listFreeVariables(relation).isEmpty() ? null : joinWithDomain(relation);
     return joined != null ? joined : rewriteOperator(relation, filters);
+  }
+
+  /**
+   * Without a condition only an empty outer input spares a subquery, and that cancels its stages.
+   */
+  private Optional<Relation> findReplacement(Relation input, List<KeyFilter> filters) {
+    if (!isGuarded && (subqueryDepth == 0 || query.allowsEarlyErrors())) {
+      return Optional.empty();
+    }
+    double outerSeconds =
+        inputs.isEmpty()
+            ? 0
+            : builder.dataflow.getTimeline().predictDeliverySeconds(inputs.getLast());
+    return new SubqueryGuard(builder).findReplacement(input, filters, outerSeconds);
   }
 
   private boolean isInput(Relation relation) {
@@ -153,7 +178,7 @@ final class PostgresPlanner {
   }
 
   private Relation rewriteOperator(Relation operator, List<KeyFilter> filters) {
-    isBelowLimit |= operator instanceof Limit limit && mayStopRecursion(limit);
+    isBelowLimit |= mayStopRecursion(operator);
     int outerInputCount = inputs.size();
     List<Relation> rewritten = new ArrayList<>(Relations.listInputs(operator));
     boolean isReversed = operator instanceof Join join && startsFromRight(join, filters);
@@ -236,8 +261,10 @@ final class PostgresPlanner {
         kind == SubqueryKind.EXISTS
             ? query.derive(relation, "first", () -> RowGoalPlanner.takeFirstRow(relation))
             : relation;
-    return new Subquery(
-        kind, rewriteSubtree(needed, filters), test == null ? null : rewriteSubqueries(test), type);
+    subqueryDepth++;
+    Relation rewritten = rewriteSubtree(needed, filters);
+    subqueryDepth--;
+    return new Subquery(kind, rewritten, test == null ? null : rewriteSubqueries(test), type);
   }
 
   private List<KeyFilter> deriveFilters(List<Scalar> conjuncts, Relation target) {
@@ -375,10 +402,24 @@ final class PostgresPlanner {
         && join.condition().equals(Constant.TRUE);
   }
 
-  private static boolean mayStopRecursion(Limit limit) {
-    return limit.order().isEmpty()
+  private static boolean mayStopRecursion(Relation operator) {
+    if (operator instanceof Relation.With(int id, var definition, var body)) {
+      return streamsRecursion(definition)
+          && Relations.contains(
+              body,
+              each ->
+                  mayStopInput(
+                      each,
+                      input -> input instanceof CommonTableScan scan && scan.tableId() == id));
+    }
+    return mayStopInput(operator, Recursion.class::isInstance);
+  }
+
+  private static boolean mayStopInput(Relation operator, Predicate<Relation> isInput) {
+    return operator instanceof Limit limit
+        && limit.order().isEmpty()
         && !limit.isBarrier()
-        && Relations.contains(limit, Recursion.class::isInstance);
+        && Relations.contains(limit, isInput);
   }
 
   /** Returns whether the subtree has a recursion that may end only because its reader stops. */

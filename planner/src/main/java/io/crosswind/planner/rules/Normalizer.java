@@ -58,7 +58,7 @@ public final class Normalizer {
    * from planning the query as it would the client's text: every printed WITH query is
    * materialized.
    */
-  public static Relation flatten(Relation query, Catalog catalog, VariableAllocator allocator) {
+  public static Relation flatten(Relation query, VariableAllocator allocator) {
     return CommonTables.inlineCheapTables(new ColumnPruner().pruneColumns(query), allocator);
   }
 

@@ -197,7 +197,9 @@ record SubqueryUnnester(
                     isGuarded || Scalars.isGuardedOperand(scalar, each)));
       }
       Relation right = subquery.relation();
-      if (isGuarded && Decorrelator.needsGuard(right, /* allowsEarlyErrors= */ false)) {
+      if (isGuarded
+          && (Decorrelator.needsGuard(right, /* allowsEarlyErrors= */ false)
+              || Relations.contains(right, SubqueryUnnester::isUncorrelatedValue))) {
         return scalar;
       }
       if (!Constraints.hasOneRow(right)
@@ -230,6 +232,13 @@ record SubqueryUnnester(
       hasJoined = true;
       return value;
     }
+  }
+
+  /** As an input of a join, such a subquery would run although no row may need it. */
+  private static boolean isUncorrelatedValue(Relation relation) {
+    return relation instanceof Aggregate
+        && Constraints.hasOneRow(relation)
+        && Relations.listFreeVariables(relation).isEmpty();
   }
 
   /** Removes the top operators that do not decide whether there is a row. */

@@ -75,7 +75,7 @@ public record AnalyzedQuery(
   /** Returns the statement for the private PostgreSQL of a query that has no {@code tables}. */
   public String printDirectSql() {
     return PostgresDialect.printDirectSql(
-        Normalizer.flatten(relation, catalog, new VariableAllocator(nextVariableId)));
+        Normalizer.flatten(relation, new VariableAllocator(nextVariableId)));
   }
 
   /** Returns about how much heap the algebra takes. */

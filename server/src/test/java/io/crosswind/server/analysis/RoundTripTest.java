@@ -74,7 +74,7 @@ class RoundTripTest {
           List.of(
               QueryBinder.bindQuery(request, allocator),
               Normalizer.flatten(
-                  QueryBinder.bindQuery(request, allocator), request.catalog(), allocator),
+                  QueryBinder.bindQuery(request, allocator), allocator),
               Normalizer.normalize(request, allocator))) {
         String printedSql = fixture.printSql(relation);
         Outcome actual = fixture.executeQuery(printedSql, "pg_catalog");

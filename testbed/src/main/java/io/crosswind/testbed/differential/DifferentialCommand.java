@@ -33,6 +33,9 @@ public final class DifferentialCommand implements Callable<Integer> {
   @Option(names = "--queries", description = "Number of queries for each schema.")
   private int queryCount = 1000;
 
+  @Option(names = "--generator", description = "${COMPLETION-CANDIDATES}")
+  private GeneratorKind generator = GeneratorKind.GENERAL;
+
   @Option(names = "--variant", split = ",", description = "${COMPLETION-CANDIDATES}")
   private List<PlanVariant> variants = List.of(PlanVariant.values());
 
@@ -118,7 +121,7 @@ public final class DifferentialCommand implements Callable<Integer> {
           TestCluster.startFleet(
               tables, layout, versions, outputDirectory.resolve("seed-" + seed))) {
         var stopwatch = Stopwatch.createStarted();
-        run.checkQueries(fleet, tables, seed, queryCount, connectionCount);
+        run.checkQueries(fleet, generator, tables, seed, queryCount, connectionCount);
         System.out.printf("-- seed %d took %s; so far %s%n", seed, stopwatch, run.formatSummary());
         if (keepsRunning && (seed == endSeed - 1 || run.hasTooManyDifferences())) {
           System.out.printf(

@@ -63,12 +63,17 @@ final class DifferentialRun {
   }
 
   void checkQueries(
-      Fleet fleet, List<TestTable> tables, long schemaSeed, int queryCount, int connectionCount) {
+      Fleet fleet,
+      GeneratorKind generator,
+      List<TestTable> tables,
+      long schemaSeed,
+      int queryCount,
+      int connectionCount) {
     checkQueries(
         fleet,
         schemaSeed * QUERY_SEEDS_PER_SCHEMA,
         queryCount,
-        seed -> QueryGenerator.generateQuery(tables, seed),
+        seed -> generator.generateQuery(tables, seed),
         REFERENCE_TIMEOUT,
         connectionCount);
   }

@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /** Reads SQL text from the classpath. */
-final class SqlResources {
+public final class SqlResources {
   private SqlResources() {}
 
   /** Returns a resource of a test suite that only the Maven profile {@code differential} adds. */
@@ -21,7 +21,7 @@ final class SqlResources {
   }
 
   /** Returns the resource {@code resourceName}, resolved relative to {@code contextClass}. */
-  static String readText(Class<?> contextClass, String resourceName) {
+  public static String readText(Class<?> contextClass, String resourceName) {
     try {
       return Resources.toString(Resources.getResource(contextClass, resourceName), UTF_8);
     } catch (IOException e) {

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares a running cluster with one PostgreSQL where federation commonly goes wrong. */
@@ -220,8 +221,9 @@ class ExactnessTest {
     }
   }
 
-  @Test
-  void generatedQueries() {
+  @ParameterizedTest
+  @EnumSource
+  void generatedQueries(GeneratorKind generator) {
     List<String> differences = Collections.synchronizedList(new ArrayList<>());
     var run =
         new DifferentialRun(
@@ -230,7 +232,7 @@ class ExactnessTest {
             3,
             Map.of(),
             found -> differences.add(found.formatScript()));
-    run.checkQueries(fleet, RANDOM_TABLES, SCHEMA_SEED, 200, CONNECTION_COUNT);
+    run.checkQueries(fleet, generator, RANDOM_TABLES, SCHEMA_SEED, 200, CONNECTION_COUNT);
     assertThat(differences).isEmpty();
     assertThat(run.getComparedCount()).isGreaterThan(180);
   }

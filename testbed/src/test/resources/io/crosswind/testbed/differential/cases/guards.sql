@@ -47,3 +47,21 @@ SET crosswind.disabled_rewrites = 'fallible_pushdown,partial_aggregation';
 SELECT reference FROM guard_events JOIN guard_subjects s ON s.id = kind_id AND name = 'order' ORDER BY reference::int LIMIT 2;
 SELECT id, cost FROM other JOIN (
   SELECT reference::int AS id, sum(cost) AS cost FROM guard_events JOIN guard_subjects s ON s.id = kind_id AND name = 'order' GROUP BY 1) e USING (id);
+
+-- A sum that is split at a join keeps the other table's guard.
+-- without retry
+-- many plans
+SELECT sum(CASE WHEN name = 'order' THEN reference::int END), sum(reference::int) FILTER (WHERE name = 'order') FROM guard_events JOIN guard_subjects s ON s.id = kind_id;
+
+-- A subquery that only the last row reaches runs, and the rows before it are returned once.
+-- many plans
+SELECT id, date '2024-01-02' + id % 9, CASE WHEN id = 5000 THEN (SELECT max(id) FROM people) END FROM items;
+SET DateStyle = German;
+SELECT id, date '2024-01-02' + id % 9, CASE WHEN id = 5000 THEN (SELECT max(id) FROM people) END FROM items;
+
+-- An uncorrelated subquery that no row reaches takes no time in a join condition, an aggregate or another subquery.
+SET statement_timeout = '20s';
+SELECT p.id, o.id FROM people p LEFT JOIN other o ON o.id = p.id AND (p.id > 0 OR o.id = (SELECT count(*) FROM attributes x JOIN attributes y ON x.id < y.id));
+SELECT sum(CASE WHEN id > 5 THEN (SELECT count(*) FROM attributes x JOIN attributes y ON x.id < y.id) END) FROM people;
+SELECT CASE WHEN id > 5 THEN (SELECT max(o.id) FROM other o WHERE o.id < p.id + (SELECT count(*) FROM attributes x JOIN attributes y ON x.id < y.id)) END FROM people p;
+SELECT (SELECT o.id FROM orders o WHERE o.id = p.id AND (p.id > 0 OR o.id = (SELECT count(*) FROM attributes x JOIN attributes y ON x.id < y.id))) FROM people p;

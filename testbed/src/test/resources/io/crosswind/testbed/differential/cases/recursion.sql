@@ -13,3 +13,8 @@ WITH RECURSIVE days (day) AS (SELECT k::bigint FROM people WHERE id = 1 UNION AL
   SELECT day FROM days WHERE day NOT IN (SELECT id FROM other) LIMIT 1;
 WITH RECURSIVE days (day) AS (SELECT k::bigint FROM people WHERE id = 1 UNION ALL SELECT day + 1 FROM days)
   SELECT EXISTS (SELECT FROM days WHERE day > (SELECT max(id) FROM other));
+
+-- A LIMIT also ends a recursion that is read twice.
+SET statement_timeout = '20s';
+WITH RECURSIVE days (day) AS (SELECT k::bigint FROM people WHERE id = 1 UNION ALL SELECT day + 1 FROM days)
+  SELECT (SELECT day FROM days WHERE day NOT IN (SELECT id FROM other) LIMIT 1), (SELECT day FROM days WHERE day > 6 LIMIT 1);
