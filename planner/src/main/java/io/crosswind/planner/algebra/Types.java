@@ -132,6 +132,11 @@ public final class Types {
     return IDENTITY_EQUALITY_TYPES.contains(base) || OTHER_ORDERED_TYPES.contains(base);
   }
 
+  /** Lexemes are sorted by their bytes, and SQL_ASCII pads {@code char(n)} elements to n bytes. */
+  public static boolean dependsOnEncoding(ValueType type) {
+    return getElementType(type).name().equals("tsvector") || getBaseName(type).equals("bpchar[]");
+  }
+
   /** Returns whether the type has an equality but no order. */
   public static boolean isOnlyHashable(ValueType type) {
     return Set.of("xid", "cid", "aclitem").contains(getElementType(type).name());

@@ -181,6 +181,9 @@ final class Portability {
   }
 
   private void addNode(Scalar node) {
+    if (Scalars.listOperands(node).stream().map(Scalar::type).anyMatch(Types::dependsOnEncoding)) {
+      requirements.add(Feature.UTF8);
+    }
     switch (node) {
       case Constant constant -> addConstant(constant);
       case Parameter _ -> requirements.add(Feature.PRIVATE_SERVER);

@@ -172,7 +172,8 @@ record EagerAggregation(Project result, Aggregate partial) {
             List.of(),
             inlined.calls());
     query.locator.markPartial(partial);
-    if (!query.locator.isLocal(partial)) {
+    if (partial.columns().size() > PartialSteps.MAX_COLUMN_COUNT
+        || !query.locator.isLocal(partial)) {
       return Optional.empty();
     }
     partial.calls().forEach(call -> above.add(new Assignment(call.variable(), call.variable())));

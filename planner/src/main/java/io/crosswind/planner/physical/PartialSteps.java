@@ -46,6 +46,9 @@ record PartialSteps(Relation partial, Relation finalOperator, @Nullable Project 
       Set.of("min", "max", "bool_and", "bool_or", "every", "GROUPING");
   private static final Set<String> RANK_FUNCTIONS = Set.of("row_number", "rank", "dense_rank");
 
+  /** PostgreSQL's limit for a table, into which a stage may load the partial results. */
+  static final int MAX_COLUMN_COUNT = 1600;
+
   /** Returns the original result, given the rows of {@link #partial}. */
   Relation complete(Relation partialRows) {
     Relation merged = Relations.withInputs(finalOperator, List.of(partialRows));
@@ -230,8 +233,13 @@ record PartialSteps(Relation partial, Relation finalOperator, @Nullable Project 
         finalValues.put(call.variable(), value.get());
       }
       return Optional.of(
-          new SplitCalls(
-              splitter.listPartialCalls(), splitter.listMergeCalls(), kept, finalValues));
+              new SplitCalls(
+                  splitter.listPartialCalls(), splitter.listMergeCalls(), kept, finalValues))
+          .filter(calls ->
+              aggregate.keys().size()
+                      + calls.partialCalls().size()
+                      + calls.listKeptVariables().size()
+                  <= MAX_COLUMN_COUNT);
     }
 
     SplitCalls addCalls(

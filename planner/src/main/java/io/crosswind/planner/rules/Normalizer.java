@@ -11,7 +11,6 @@ import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.error.PlanningCancellation;
 import io.crosswind.planner.request.PlanningRequest;
 import io.crosswind.planner.request.Rewrite;
-import io.crosswind.planner.schema.Catalog;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -44,7 +43,7 @@ public final class Normalizer {
       normalizer.applyRule(new ArrayJoins(allocator)::expandArrays);
       normalizer.applyRules();
     }
-    return XmlOutput.formatResult(normalizer.relation, allocator);
+    return OutputFunctions.formatResult(normalizer.relation, request.catalog(), allocator);
   }
 
   /** Keeps the columns of {@code subtree}, which may have free variables and common tables. */

@@ -73,8 +73,7 @@ class RoundTripTest {
       for (Relation relation :
           List.of(
               QueryBinder.bindQuery(request, allocator),
-              Normalizer.flatten(
-                  QueryBinder.bindQuery(request, allocator), allocator),
+              Normalizer.flatten(QueryBinder.bindQuery(request, allocator), allocator),
               Normalizer.normalize(request, allocator))) {
         String printedSql = fixture.printSql(relation);
         Outcome actual = fixture.executeQuery(printedSql, "pg_catalog");

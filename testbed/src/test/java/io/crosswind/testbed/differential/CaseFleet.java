@@ -27,7 +27,7 @@ final class CaseFleet {
 
   static Fleet startFleet(PostgresVersions versions, List<CaseFile> files) {
     List<SourceSpec> sources =
-        Stream.of("a", "b", "c", "d", "latin1")
+        Stream.of("a", "b", "c", "d", "latin1", "win1252", "ascii")
             .map(name ->
                 versions.configureSource(new SourceSpec(name, "us-east"), !name.equals("d")))
             .toList();
@@ -40,6 +40,9 @@ final class CaseFleet {
                 .build());
     try {
       TestCluster.recreateDatabase(fleet.getServer("latin1"), "ENCODING 'LATIN1' LOCALE 'C'");
+      TestCluster.recreateDatabase(fleet.getServer("win1252"), "ENCODING 'WIN1252' LOCALE 'C'");
+      TestCluster.recreateDatabase(
+          fleet.getServer("ascii"), "ENCODING 'SQL_ASCII' LOCALE 'C' LOCALE_PROVIDER libc");
       List<TablePlacement> tables = new ArrayList<>();
       tables.add(declarePartitions("orders", "branch", "1", "2"));
       tables.add(declarePartitions("visits", "region", "eu", "us"));

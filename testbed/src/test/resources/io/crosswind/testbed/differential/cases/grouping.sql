@@ -49,3 +49,6 @@ SELECT minimum * 10, rank(minimum * 10 + 1) WITHIN GROUP (ORDER BY id) FROM grou
 -- A grouping set with the key of each partition may be repeated.
 SELECT id, weight, count(*) FROM grouping_accounts WHERE id IN (1, 700) GROUP BY id, ROLLUP (id, duration);
 SELECT id, weight, count(*) FROM grouping_accounts WHERE id IN (1, 700) GROUP BY GROUPING SETS (id, id);
+
+-- Partial aggregates must fit in a select list.
+SELECT 'SELECT ' || string_agg(format('stddev(id + %s)', i), ', ') || ' FROM grouping_accounts' FROM generate_series(1, 560) i \gexec

@@ -1,0 +1,18 @@
+-- Values whose text depends on the encoding of their source.
+
+-- at win1252
+CREATE TABLE encoding_words AS SELECT 1 AS id, array_to_tsvector(ARRAY['ÿ', '€']) AS words;
+
+-- at ascii
+CREATE TABLE encoding_codes AS SELECT 1 AS id, ARRAY['é']::char(3)[] AS codes;
+
+-- The lexemes of a tsvector are in the order of UTF-8.
+SELECT words FROM encoding_words;
+SELECT words::text FROM encoding_words;
+SELECT ARRAY[words] FROM encoding_words JOIN other USING (id);
+
+-- The elements of a char(n) array are padded to n characters.
+SELECT codes FROM encoding_codes;
+SELECT codes::text FROM encoding_codes;
+SELECT unnest(codes) FROM encoding_codes;
+SELECT codes[1] FROM encoding_codes;
