@@ -6,7 +6,7 @@
 
 **Cause.** The recursion was local to one source, so it became a statement without the LIMIT.
 
-**Fix.** A recursion whose rows stream to an unordered LIMIT stays in that LIMIT's stage.
+**Fix.** A recursion whose rows stream to an unordered LIMIT stays in that LIMIT's stage, also if it is a WITH query with several readers.
 
 **Test.** `CasesTest` with `cases/recursion.sql`.
 

@@ -22,7 +22,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicContainer;
 import org.junit.jupiter.api.DynamicNode;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Compares a node with one PostgreSQL on cases in which a rewrite or a printer can lose meaning.
@@ -53,6 +55,23 @@ class CasesTest {
   @TestFactory
   Stream<DynamicNode> serversOfSeveralVersions() {
     return listTests(PostgresVersions.MIXED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "seg values travel as their output text, which has six digits",
+      withExceptions = AssertionError.class)
+  void keepsAllDigitsOfASegment() {
+    List<CaseFile> files = new ArrayList<>(CaseFile.readFiles(_ -> false));
+    files.add(
+        new CaseFile(
+            "segments",
+            List.of(
+                "-- at a\nCREATE EXTENSION seg; CREATE TABLE spans AS SELECT '1 .. 3.1234567'::seg AS span"),
+            List.of()));
+    try (Fleet fleet = CaseFleet.startFleet(PostgresVersions.SAME, files)) {
+      compareScript(fleet, "SELECT count(*) FROM spans WHERE span = '1 .. 3.1234567';");
+    }
   }
 
   private static Stream<DynamicNode> listTests(PostgresVersions versions) {

@@ -1,0 +1,18 @@
+# exactness-9: three types whose text does not carry their value
+
+**Found by** an independent test of exactness.
+
+**How it showed.** (a) A `seg` with over six digits did not equal its own literal. (b) A `char(3)[]` from a SQL_ASCII source had too little
+padding. (c) A `tsvector` from a WIN1252 source had its lexemes in another order.
+
+**Cause.** Values travel as their output text. That of `seg` is rounded, and the other two depend on the encoding's bytes.
+
+**Fix.** (b) and (c): expressions over these types run only at UTF-8 sources, and the private PostgreSQL parses and prints such result
+columns if any source has another encoding. Domains and composites of them are not covered.
+
+(a) is open. `seg` has no binary format. A text built from `seg_lower` and `seg_upper` was tried in PostgreSQL 15: it keeps the bounds but
+changes the digit counts that the value also stores, and so its output.
+
+**Test.** `CasesTest` with `cases/encodings.sql`. `CasesTest.keepsAllDigitsOfASegment` is an expected failure.
+
+**Cost.** One more stage for such results. Not measured.
