@@ -67,6 +67,23 @@ public final class FeedAnalysis {
     return required;
   }
 
+  /**
+   * Returns, in order, the feeds without whose rows the aggregate without keys that ends {@code
+   * relation} gets none.
+   */
+  public static List<Integer> listAggregatedFeeds(Relation relation) {
+    if (Relations.hasSubquery(relation)) {
+      return List.of();
+    }
+    return switch (relation) {
+      case Aggregate aggregate when aggregate.keys().isEmpty() ->
+          listRequiredFeeds(aggregate.input()).stream().sorted().toList();
+      case Project _, Filter _, Sort _, Limit _ ->
+          listAggregatedFeeds(Relations.listInputs(relation).getFirst());
+      default -> List.of();
+    };
+  }
+
   /** Returns the variables that an operator of {@code relation} reads, by name or by position. */
   static Set<Variable> listUsedVariables(Relation relation) {
     Set<Variable> used = new HashSet<>();

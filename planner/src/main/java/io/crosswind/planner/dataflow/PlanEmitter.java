@@ -179,7 +179,12 @@ public final class PlanEmitter {
         Relation relation = requireNonNull(bound.relation());
         if (task.engine() == Engine.SOURCE) {
           return statementEmitter.createStatements(
-              fragment, task, relation, bound.feeds(), formatSalt(fragment, relation));
+              fragment,
+              task,
+              relation,
+              bound.feeds(),
+              formatSalt(fragment, relation),
+              observations);
         }
         operation =
             task.engine() == Engine.JAVA
@@ -188,7 +193,8 @@ public final class PlanEmitter {
                     PostgresDialect.printLocalSql(relation) + formatSalt(fragment, relation),
                     bound.feeds().stream()
                         .anyMatch(feed -> feed.producer().getProperties().isOrdered()),
-                    GuardCondition.listGuardIds(relation));
+                    GuardCondition.listGuardIds(relation),
+                    FeedAnalysis.listAggregatedFeeds(relation));
       }
     }
     return _ -> operation;

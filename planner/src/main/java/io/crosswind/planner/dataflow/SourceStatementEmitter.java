@@ -5,18 +5,21 @@ import io.crosswind.planner.algebra.Relation.Scan;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.VariableAllocator;
+import io.crosswind.planner.cardinality.Cost;
 import io.crosswind.planner.dialect.Dialect;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableTraits;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Translates a fragment that runs at sources to SQL statements, with their page range chunking. */
@@ -44,11 +47,22 @@ final class SourceStatementEmitter {
    * @param salt a SQL comment to append to each statement, or empty
    */
   Function<Site, Operation> createStatements(
-      Fragment fragment, Task.Evaluation task, Relation relation, List<Feed> feeds, String salt) {
+      Fragment fragment,
+      Task.Evaluation task,
+      Relation relation,
+      List<Feed> feeds,
+      String salt,
+      Observations observations) {
+    List<Operation.SourceSql> dispatched =
+        observations.listStages(fragment.logicalKey()).stream()
+            .map(each -> each.stage().operation())
+            .filter(Operation.SourceSql.class::isInstance)
+            .map(Operation.SourceSql.class::cast)
+            .toList();
     List<Scan> scans = Relations.listScans(relation);
     List<Integer> columnCounts = feeds.stream().map(feed -> feed.columns().size()).toList();
     StatementDivider.ChunkedScan chunked =
-        findChunkedScan(fragment, task)
+        findStableChunkedScan(fragment, task, dispatched)
             .filter(each -> StatementDivider.isScannedOnce(task.relation(), each.scan()))
             .orElse(null);
     int parameterCount = columnCounts.stream().mapToInt(Integer::intValue).sum();
@@ -83,15 +97,21 @@ final class SourceStatementEmitter {
                   scans,
                   source,
                   () -> dialect.printSourceSql(ranged, source, columnCounts));
+      String sql =
+          dialect.printSourceSql(
+                  chunking == null || chunking.partitionSql() != null ? relation : ranged,
+                  source,
+                  columnCounts)
+              + salt;
       var statement =
           new Operation.SourceSql(
-              dialect.printSourceSql(
-                      chunking == null || chunking.partitionSql() != null ? relation : ranged,
-                      source,
-                      columnCounts)
-                  + salt,
+              sql,
               List.copyOf(tables),
-              splittableInput);
+              dispatched.stream()
+                  .filter(each -> each.sql().equals(sql) && each.chunking() == null)
+                  .mapToInt(Operation.SourceSql::splittableInput)
+                  .findFirst()
+                  .orElse(splittableInput));
       if (keyedScans != null) {
         statement =
             statement.withKeyedScan(
@@ -139,6 +159,27 @@ final class SourceStatementEmitter {
                 .filter(each -> each.name().equals(table.name()))
                 .count()
             == 1;
+  }
+
+  /**
+   * Dispatched statements keep their form under corrected estimates, because their IDs depend on
+   * it.
+   */
+  private Optional<StatementDivider.ChunkedScan> findStableChunkedScan(
+      Fragment fragment, Task.Evaluation task, List<Operation.SourceSql> dispatched) {
+    if (dispatched.isEmpty() || chunkingPolicy != ChunkingPolicy.IF_LARGE) {
+      return findChunkedScan(fragment, task);
+    }
+    return dispatched.stream()
+        .flatMap(each -> Stream.ofNullable(each.chunking()))
+        .findFirst()
+        .flatMap(chunking ->
+            fragment.estimate().cost().reads().stream()
+                .filter(Cost.TableRead::isFullScan)
+                .max(Comparator.comparingDouble(Cost.TableRead::sequentialPageCount))
+                .map(Cost.TableRead::scan)
+                .filter(task.divisibleScans()::contains)
+                .map(scan -> new StatementDivider.ChunkedScan(scan, chunking.maxChunkCount())));
   }
 
   private Optional<StatementDivider.ChunkedScan> findChunkedScan(

@@ -162,6 +162,9 @@ final class Portability {
   }
 
   Set<Requirement> addParameter(ValueType type) {
+    if (Types.isUserDefined(type)) {
+      requirements.add(new Requirement.ParameterType(type));
+    }
     addTypeName(type);
     if (!VersionIndependence.includesAllValues(type.name())) {
       requirements.add(Feature.SAME_VERSION);
@@ -349,6 +352,10 @@ final class Portability {
   }
 
   private void addCast(Routine routine, ValueType source, ValueType target) {
+    // Any value of these types but a stored one has already required the private server.
+    if (source.name().matches("reg[a-z]+|pg_lsn") && target.name().equals("text")) {
+      return;
+    }
     // A cast prints no collation.
     addTypeName(ValueType.of(target.name()));
     addTypeName(ValueType.of(source.name()));

@@ -2,6 +2,7 @@ package io.crosswind.planner.dialect;
 
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.dialect.Requirement.Collation;
 import io.crosswind.planner.dialect.Requirement.Extension;
 import io.crosswind.planner.dialect.Requirement.Feature;
@@ -13,7 +14,9 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.TimeZoneAgreement;
+import io.crosswind.planner.schema.UserType;
 import io.crosswind.planner.schema.ValueType;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -108,11 +111,10 @@ public final class PostgresDialect implements Dialect {
 
   @Override
   public boolean canSendValues(ValueType type, String source) {
-    // The source would check a domain's constraints, which the NULL of an outer join need not
-    // satisfy.
-    return !isDomain(type) && meetsAll(new Portability(settings).addParameter(type), source);
+    return meetsAll(new Portability(settings).addParameter(type), source);
   }
 
+  /** A source checks a domain's constraints, which the NULL of an outer join need not satisfy. */
   private boolean isDomain(ValueType type) {
     return SourceTarget.findUserType(catalog, type)
         .filter(each -> each.definition().startsWith("CREATE DOMAIN"))
@@ -141,8 +143,20 @@ public final class PostgresDialect implements Dialect {
           settings.equals(settings.toPortable()) && profile.environment().hasDefaultSettings();
       case Collation(var name) -> catalog.hasSameCollation(source, name);
       case TimeZone(var name) -> timeZones.agreeOn(List.of(source), name);
+      case Requirement.ParameterType(var type) -> !isDomain(type) && !hasOmittedConstraint(type);
       case NamedType(var type) -> SourceTarget.findTypeName(catalog, source, type).isPresent();
       case Extension(var name) -> profile.environment().extensionSchemas().containsKey(name);
     };
+  }
+
+  /** Returns whether {@code type} contains a domain whose source checks more than a node does. */
+  private boolean hasOmittedConstraint(ValueType type) {
+    List<String> names = new ArrayList<>();
+    for (UserType each : catalog.userTypes()) {
+      if (each.hasOmittedConstraint() || names.stream().anyMatch(each.definition()::contains)) {
+        names.add(each.name());
+      }
+    }
+    return names.contains(Types.getElementType(type).name());
   }
 }

@@ -21,5 +21,8 @@ sealed interface Requirement {
 
   record NamedType(ValueType type) implements Requirement {}
 
+  /** The source accepts every value of {@code type} that a node can hold, including NULL. */
+  record ParameterType(ValueType type) implements Requirement {}
+
   record Extension(String name) implements Requirement {}
 }

@@ -137,12 +137,16 @@ public sealed interface Operation {
    * replaces each {@link #formatInputPlaceholder placeholder} with a FROM item whose columns are
    * {@code c0}, {@code c1} and so on; the SQL must follow the placeholder with an alias.
    *
+   * @param aggregatedInputs if one of these inputs is empty, the result is that of only empty
+   *     inputs
    * @param hasOrderedInput whether the SQL may rely on the row order of an input
    * @param guardIds the IDs of its {@link GuardCondition}s
    */
-  record LocalSql(String sql, boolean hasOrderedInput, List<Long> guardIds) implements Operation {
+  record LocalSql(
+      String sql, boolean hasOrderedInput, List<Long> guardIds, List<Integer> aggregatedInputs)
+      implements Operation {
     public LocalSql(String sql) {
-      this(sql, false, List.of());
+      this(sql, false, List.of(), List.of());
     }
 
     /** Returns the placeholder of an input. It contains NUL, which no SQL text can contain. */
