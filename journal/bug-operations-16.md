@@ -6,8 +6,8 @@
 
 **Cause.** The fence's tag was a hash of that address.
 
-**Fix.** The tag is a hash of the query log's random ID. A gateway still cannot end the connections of another role, which PostgreSQL forbids.
+**Fix.** The tag is a hash of the query log's random ID and, since sources-31, of the gateway's own address. A gateway still cannot end the connections of another role, which PostgreSQL forbids.
 
-**Test.** `SourceConnectionTest.fencesByTheIdentityOfTheClusterAndNotItsAddress`.
+**Test.** `SourceConnectionTest.fencesOnlyANodeOfItsOwnCluster`.
 
 **Cost.** None.

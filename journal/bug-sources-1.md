@@ -16,4 +16,4 @@ Rejected:
 
 **Test.** `StandbyTest.readingDuringManySubtransactionsKeepsTheirRows` (without the fix, the standby had 10,000 of 10,100 rows). The class's other cases cover the held transaction.
 
-**Cost.** On a standby, one query's statements and chunks run one at a time, each with one more round trip for its check, and are not merged with other queries' or split over connections. At most three quarters of the workers are held. With `max_connections: 2`, a standby serves only single statements. Damaged replicas must be rebuilt.
+**Cost.** On a standby, one query's statements and chunks run one at a time, each with one more round trip for its check, and are not merged with other queries' or split over connections. At most seven eighths of the workers are held. With `max_connections: 2`, a standby serves only single statements. Damaged replicas must be rebuilt.

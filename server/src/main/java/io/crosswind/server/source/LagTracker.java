@@ -6,16 +6,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Measures one replica's {@link ReplicaLag}, and shares the proof while the primary is away. */
 final class LagTracker {
+  /** {@code lagSeconds} is 0 unless the primary is itself a standby. */
+  record PrimaryPosition(LogPosition position, double lagSeconds) {}
+
   final ReplicaLag lag = new ReplicaLag(System::nanoTime);
 
-  private final Supplier<Optional<LogPosition>> primaryPositionReader;
+  private final Supplier<Optional<PrimaryPosition>> primaryPositionReader;
   private final LagProofStore proofStore;
   private final Supplier<String> proofKey;
   private LagProofStore.@Nullable Proof publishedProof;
 
   /** {@code proofKey} changes with the URL of the replica or its primary. */
   LagTracker(
-      Supplier<Optional<LogPosition>> primaryPositionReader,
+      Supplier<Optional<PrimaryPosition>> primaryPositionReader,
       LagProofStore proofStore,
       Supplier<String> proofKey) {
     this.primaryPositionReader = primaryPositionReader;
@@ -27,10 +30,12 @@ final class LagTracker {
   void measureLag(Supplier<ServerSession> replicaSupplier) {
     String key = proofKey.get();
     long requestNanos = System.nanoTime();
-    Optional<LogPosition> primaryPosition = primaryPositionReader.get();
+    Optional<PrimaryPosition> primaryPosition = primaryPositionReader.get();
     Optional<LagProofStore.Proof> storedProof = proofStore.findProof(key);
     if (primaryPosition.isPresent()) {
-      lag.recordPrimary(requestNanos, primaryPosition.get());
+      lag.recordPrimary(
+          requestNanos - (long) (1e9 * primaryPosition.get().lagSeconds()),
+          primaryPosition.get().position());
       publishedProof = null;
       storedProof.ifPresent(_ -> proofStore.publishProof(key, null));
     }

@@ -9,6 +9,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.config.ServerConfig;
+import io.crosswind.server.scheduling.DrainRate;
 import io.crosswind.server.scheduling.SlotScheduler;
 import java.time.Duration;
 import java.util.Collections;
@@ -210,7 +211,7 @@ final class OwnedServer implements AutoCloseable {
         scheduler.getSlotLimit(),
         scheduler.getRunningCount(),
         scheduler.getQueuedCount(),
-        scheduler.getDrainRate(),
+        getDrainRate(),
         getLagSeconds(),
         findSession().map(ServerSession::getSaturatedTransfer).orElse(SaturatedTransfer.NONE),
         disk.getSchedule().getState());
@@ -219,6 +220,17 @@ final class OwnedServer implements AutoCloseable {
   @Override
   public void close() {
     shutdown.cancel(SourceErrors.createUnreachableError("the server's gateway has changed"));
+  }
+
+  /** A query that waits for a transaction at a replica can move to the primary instead. */
+  private DrainRate getDrainRate() {
+    DrainRate rate = scheduler.getDrainRate();
+    double stallSeconds =
+        config.isReplica()
+            ? 0
+            : findSession().map(ServerSession::getReservationStallSeconds).orElse(0.0);
+    return new DrainRate(
+        rate.slowdown(), rate.statementSeconds(), Math.max(rate.stallSeconds(), stallSeconds));
   }
 
   private void maintainSession() {

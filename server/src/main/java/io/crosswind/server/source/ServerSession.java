@@ -73,6 +73,9 @@ public interface ServerSession extends AutoCloseable {
   /** Like {@link #reserveSnapshot}, but returns empty unless connections are to spare. */
   Optional<Snapshot> tryReserveSnapshot();
 
+  /** Returns for how long {@link #reserveSnapshot} has had no connection to offer. */
+  double getReservationStallSeconds();
+
   /** Runs {@code action} on a connection that counts as one running statement. */
   <T> T readSchema(Function<SchemaReader, T> action, CancellationToken cancellation);
 

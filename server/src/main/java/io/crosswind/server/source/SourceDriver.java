@@ -3,6 +3,7 @@ package io.crosswind.server.source;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.config.ServerConfig;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Everything that is specific to one database product. Failures are QueryExceptions. */
@@ -10,10 +11,11 @@ public interface SourceDriver {
   /**
    * A gateway's claim to a server.
    *
-   * @param clusterKey equal on all nodes of one cluster
+   * @param nodeKey identifies this node and its cluster
+   * @param clusterNodeKeys the keys of all nodes of the cluster
    * @param epoch higher for each new gateway of the server
    */
-  record Ownership(String clusterKey, long epoch) {}
+  record Ownership(String nodeKey, Set<String> clusterNodeKeys, long epoch) {}
 
   /**
    * Ends the sessions of the server's earlier gateways and connects. Fails if a gateway with a

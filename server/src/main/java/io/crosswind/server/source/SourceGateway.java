@@ -8,6 +8,7 @@ import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.scheduling.QueuedWork;
@@ -35,7 +36,14 @@ public final class SourceGateway implements AutoCloseable {
   private final LagProofStore lagProofs;
   private final Map<String, OwnedServer> servers = new ConcurrentHashMap<>();
   private volatile ClusterConfig config;
-  private long logId;
+
+  /**
+   * Identifies each present or former node. Two clusters that read one server must not fence each
+   * other, although they have the same addresses, or one began as a copy of the other's log.
+   */
+  private final Set<String> nodeKeys = ConcurrentHashMap.newKeySet();
+
+  private String localNodeKey = "";
   private boolean isClosed;
 
   /** Asks the gateway of a primary for its {@link LogPosition}. */
@@ -178,8 +186,14 @@ public final class SourceGateway implements AutoCloseable {
     if (isClosed) {
       return;
     }
-    long previousLogId = logId;
-    logId = membership.getLogId();
+    String previousNodeKey = localNodeKey;
+    for (NodeConfig node : config.nodes()) {
+      String key = membership.getLogId() + " " + node.host() + ":" + node.clusterPort();
+      nodeKeys.add(key);
+      if (node.id().equals(membership.getLocalNode())) {
+        localNodeKey = key;
+      }
+    }
     Set<String> ownedNames = new HashSet<>();
     for (ServerConfig server : config.listServers()) {
       OwnedServer current = servers.get(server.name());
@@ -191,7 +205,7 @@ public final class SourceGateway implements AutoCloseable {
                 ? current.getEpoch()
                 : membership.getGatewayEpoch(server.name());
         if (current == null
-            || logId != previousLogId
+            || !localNodeKey.equals(previousNodeKey)
             || current.getEpoch() != epoch
             || !current.getConfig().equals(server)) {
           replaceServer(server, epoch);
@@ -206,13 +220,17 @@ public final class SourceGateway implements AutoCloseable {
   }
 
   private void replaceServer(ServerConfig server, long epoch) {
-    // Two clusters that read the same server must not fence each other.
-    var ownership = new SourceDriver.Ownership(Long.toString(logId), epoch);
+    String nodeKey = localNodeKey;
     var owned =
         new OwnedServer(
             server,
             epoch,
-            () -> driver.openSession(server, config.security(), ownership, spoolFactory),
+            () ->
+                driver.openSession(
+                    server,
+                    config.security(),
+                    new SourceDriver.Ownership(nodeKey, Set.copyOf(nodeKeys), epoch),
+                    spoolFactory),
             new LagTracker(
                 () -> fetchLogPosition(server.source()), lagProofs, () -> formatProofKey(server)),
             () -> config.limits().maxReplicaLagMs() / 1e3);
@@ -231,26 +249,32 @@ public final class SourceGateway implements AutoCloseable {
         .collect(Collectors.joining(" "));
   }
 
-  private Optional<LogPosition> fetchLogPosition(String primary) {
+  private Optional<LagTracker.PrimaryPosition> fetchLogPosition(String primary) {
     return membership
         .findGateway(primary)
         .flatMap(node ->
             exchange
                 .call(
-                    node, new LogPositionRequest(primary), LogPosition.class, LOG_POSITION_TIMEOUT)
+                    node,
+                    new LogPositionRequest(primary),
+                    LagTracker.PrimaryPosition.class,
+                    LOG_POSITION_TIMEOUT)
                 .thenApply(Optional::of)
                 .exceptionally(_ -> Optional.empty())
                 .join());
   }
 
-  private LogPosition readLogPosition(String name) {
+  private LagTracker.PrimaryPosition readLogPosition(String name) {
     OwnedServer server = getServer(name);
-    return server
-        .findSession()
-        .filter(session -> session.isResponsive() && !server.isLagging())
-        .orElseThrow(() ->
-            new QueryException(SourceErrors.createUnreachableError("the primary is unreachable")))
-        .readLogPosition();
+    double lagSeconds = server.getLagSeconds();
+    ServerSession session =
+        server
+            .findSession()
+            .filter(opened -> opened.isResponsive() && Double.isFinite(lagSeconds))
+            .orElseThrow(() ->
+                new QueryException(
+                    SourceErrors.createUnreachableError("the primary is unreachable")));
+    return new LagTracker.PrimaryPosition(session.readLogPosition(), lagSeconds);
   }
 
   private static <T> T nameSourceInErrors(OwnedServer server, Supplier<T> action) {

@@ -25,6 +25,7 @@ public final class TestStandby implements AutoCloseable {
     this.primary = primary;
     runScript(
         """
+        psql -Xq -h 127.0.0.1 -p %2$d -U postgres -c 'ALTER SYSTEM SET wal_keep_size = 256' -c 'SELECT pg_reload_conf()'
         pg_basebackup -D %1$s -h 127.0.0.1 -p %2$d -U postgres -R -c fast --no-sync
         pg_ctl start -D %1$s -l %1$s/log -o '-p %3$d -h 127.0.0.1 -k %1$s -F %4$s'
         """
@@ -43,13 +44,21 @@ public final class TestStandby implements AutoCloseable {
   }
 
   public long queryLong(String sql) {
+    return executeSql(sql).getFirstRow().getLong(0);
+  }
+
+  public CommandResult executeSql(String sql) {
     var endpoint = new Endpoint.Tcp("127.0.0.1", port, Endpoint.TlsMode.DISABLE, null);
     try (PostgresConnection connection =
         PostgresConnection.open(
             new ConnectionOptions(
                 endpoint, "postgres", PostgresProcess.SUPERUSER, null, Map.of()))) {
-      return connection.execute(sql).getFirstRow().getLong(0);
+      return connection.execute(sql);
     }
+  }
+
+  public void restartServer() {
+    runScript("pg_ctl restart -D %1$s -l %1$s/log -m fast".formatted(dataDirectory));
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -167,7 +168,7 @@ class ChunkedScanTest {
         driver.openSession(
             config.listServers().getFirst(),
             config.security(),
-            new SourceDriver.Ownership("other", 1),
+            new SourceDriver.Ownership("other", Set.of("other"), 1),
             TestGateway.createSpoolFactory())) {
       return session
           .readStorage(

@@ -82,20 +82,22 @@ class SourceConnectionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 4, true", "4, 3, false"})
-  void fencesByTheIdentityOfTheClusterAndNotItsAddress(
-      int logId, int clusterPort, boolean isSameCluster) throws IOException {
+  @CsvSource({"2, 3, 6, true", "4, 3, 5, false", "2, 4, 6, false"})
+  void fencesOnlyANodeOfItsOwnCluster(
+      int logId, int clusterPort, int firstClusterPort, boolean isSameCluster) throws IOException {
     String text =
         """
-        nodes: [{id: n0, region: r0, host: 127.0.0.1, sql_port: 1, http_port: %d, cluster_port: %d}]
+        nodes: [{id: first, region: r0, host: 127.0.0.1, sql_port: 7, http_port: 8, cluster_port: %d},
+          {id: n0, region: r0, host: 127.0.0.1, sql_port: 1, http_port: %d, cluster_port: %d}]
         sources: [{name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres'}]
         """;
     Path file = directory.resolve("crosswind.yaml");
-    Files.writeString(file, text.formatted(2, 3, server.getPort()));
+    Files.writeString(file, text.formatted(5, 2, 3, server.getPort()));
     try (var older = new TestGateway(ConfigLoader.loadConfig(file), 1);
         SnapshotLease lease = older.openSnapshot()) {
       assertThat(queryValue(lease, "TABLE public.t")).isEqualTo("1");
-      Files.writeString(file, text.formatted(logId, clusterPort, server.getPort()));
+      Files.writeString(
+          file, text.formatted(firstClusterPort, logId, clusterPort, server.getPort()));
       try (var newer = new TestGateway(ConfigLoader.loadConfig(file), 2)) {
         assertThat(queryValue(newer.openSnapshot(), "TABLE public.t")).isEqualTo("1");
         if (isSameCluster) {

@@ -56,7 +56,7 @@ class StandbyTest {
   static void startServers(@TempDir Path serverDirectory) {
     primary = new TestPostgres(serverDirectory);
     primary.executeScript("postgres", "SELECT pg_create_physical_replication_slot('s', true)");
-    standby = new TestStandby(primary, "-c max_standby_streaming_delay=5s -c primary_slot_name=s");
+    standby = new TestStandby(primary, "-c hot_standby_feedback=on -c primary_slot_name=s");
   }
 
   @AfterAll
@@ -123,20 +123,32 @@ class StandbyTest {
       assertThat(queryValue(lease, sql, table)).isEqualTo("10");
       standby.replicateScript("DELETE FROM t WHERE a <= 4");
       standby.replicateScript(indexSql);
-      assertThat(getError(lease, sql, table).kind()).isEqualTo(Kind.TRANSIENT);
+      QueryError error = getError(lease, sql, table);
+      assertThat(error.kind()).isEqualTo(Kind.TRANSIENT);
+      assertThat(error.message()).contains("reindexed");
     }
   }
 
   @Test
-  void recoveryConflictFailsAStatementThatStartedAfterIt() {
-    try (SnapshotLease lease = gateway.openSnapshot()) {
+  void recoveryConflictFailsAStatementThatStartedAfterIt(@TempDir Path serverDirectory)
+      throws IOException {
+    try (var ownPrimary = new TestPostgres(serverDirectory);
+        var ownStandby = new TestStandby(ownPrimary, "-c max_standby_streaming_delay=5s");
+        var ownGateway =
+            new TestGateway(TestGateway.createConfig(directory, ownStandby.getPort(), 10), 1);
+        SnapshotLease lease = ownGateway.openSnapshot()) {
+      ownStandby.replicateScript("CREATE TABLE t AS SELECT generate_series(1, 10000) AS a");
       assertThat(queryValue(lease, COUNT_SQL)).isEqualTo("10000");
-      standby.replicateScript("DELETE FROM t WHERE a = 1");
-      primary.executeScript("postgres", "VACUUM t");
-      primary.executeScript("postgres", "SELECT pg_switch_wal()");
+      ownStandby.replicateScript("DELETE FROM t WHERE a = 1");
+      ownPrimary.executeScript("postgres", "VACUUM t");
+      ownPrimary.executeScript("postgres", "SELECT pg_switch_wal()");
+      // On a slow machine, the delay may have passed already.
       waitUntil(() ->
-          standby.queryLong(
-                  "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'RecoveryConflictSnapshot'")
+          ownStandby.queryLong(
+                  """
+                  SELECT (count(*) FILTER (WHERE wait_event = 'RecoveryConflictSnapshot') = 1
+                    OR count(backend_xmin) FILTER (WHERE usename = 'reader') = 0)::int FROM pg_stat_activity\
+                  """)
               == 1);
       QueryError error = getError(lease, "SELECT (%s) FROM pg_sleep(6)".formatted(COUNT_SQL));
       assertThat(error.kind()).isEqualTo(Kind.TRANSIENT);
@@ -189,12 +201,13 @@ class StandbyTest {
   }
 
   @Test
-  void leaseNeverSharesAnOlderTransaction() throws IOException {
+  void fullPoolIsReportedAsAStallAndSharesNoOlderTransaction() throws IOException {
     gateway.close();
     gateway = new TestGateway(TestGateway.createConfig(directory, standby.getPort(), 3), 2);
     SnapshotLease older = gateway.openSnapshot();
     assertThat(queryValue(older, COUNT_SQL)).isEqualTo("10000");
     standby.replicateScript("INSERT INTO t VALUES (0)");
+    waitUntil(() -> gateway.gateway.listOwnedServers().getFirst().drainRate().stallSeconds() > 0.5);
     try (SnapshotLease newer = gateway.openSnapshot()) {
       var result = startTask(() -> queryValue(newer, COUNT_SQL));
       assertThat(queryValue(older, COUNT_SQL + ", pg_sleep(1.5)")).isEqualTo("10000");
@@ -207,7 +220,7 @@ class StandbyTest {
   void unloggedTableFailsRetriablyAtAReplica() throws IOException {
     standby.replicateScript("CREATE UNLOGGED TABLE unlogged (a int)");
     gateway.close();
-    gateway = new TestGateway(createReplicaConfig(primary.getPort()), 2);
+    gateway = new TestGateway(createReplicaConfig(primary.getPort(), standby), 2);
     waitUntil(() -> getLagSeconds() < 5);
     try (SnapshotLease lease = gateway.gateway.openSnapshot("r", true)) {
       QueryError error = getError(lease, "TABLE public.unlogged");
@@ -222,7 +235,7 @@ class StandbyTest {
     ClusterConfig config;
     gateway.close();
     try (var proxy = new TestProxy(primary.getPort(), Duration.ZERO)) {
-      config = createReplicaConfig(proxy.getPort());
+      config = createReplicaConfig(proxy.getPort(), standby);
       gateway = new TestGateway(config, 2, proofFile);
       waitUntil(() -> getLagSeconds() < 5);
     }
@@ -256,7 +269,57 @@ class StandbyTest {
     }
   }
 
-  private ClusterConfig createReplicaConfig(int primaryPort) throws IOException {
+  @Test
+  void replicaOfAStandbyIncludesTheLagOfThatStandby() throws IOException {
+    gateway.close();
+    try (var lagging = new TestStandby(primary, "-c recovery_min_apply_delay=1h")) {
+      gateway = new TestGateway(createReplicaConfig(lagging.getPort(), lagging), 2);
+      waitUntil(() -> getLagSeconds() < 5);
+
+      primary.executeScript("postgres", "INSERT INTO t VALUES (0)");
+      waitUntil(() ->
+          gateway.gateway.listOwnedServers().stream()
+              .allMatch(server -> server.replicaLagSeconds() > 5));
+    }
+  }
+
+  @Test
+  void incompleteRecordOfAnOpenWriteIsNoLag() {
+    try (PostgresConnection writer = primary.openConnection("postgres")) {
+      writer.executeScript("BEGIN");
+      waitUntil(() -> {
+        writer.executeScript("UPDATE t SET a = -a");
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+        return standby.queryLong("SELECT pg_last_wal_receive_lsn() - pg_last_wal_replay_lsn()") > 0;
+      });
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(5));
+      assertThat(getLagSeconds()).isLessThan(4);
+    }
+  }
+
+  @Test
+  void snapshotSurvivesACancelledStatementWhoseRowsArriveSlowly() throws IOException {
+    gateway.close();
+    try (var proxy = new TestProxy(standby.getPort(), Duration.ofMillis(20))) {
+      gateway = new TestGateway(TestGateway.createConfig(directory, proxy.getPort(), 10), 2);
+      var cancellation = new CancellationToken();
+      SourceStatement statement =
+          createStatement("SELECT repeat('x', 500) FROM public.t", List.of());
+      try (SnapshotLease lease = gateway.openSnapshot()) {
+        assertThatThrownBy(() ->
+                lease.execute(
+                    statement,
+                    () -> {},
+                    _ -> cancellation.cancel(QueryError.of("57014", "cancelled")),
+                    cancellation))
+            .hasMessage("cancelled");
+        assertThat(queryValue(lease, COUNT_SQL)).isEqualTo("10000");
+      }
+    }
+  }
+
+  private ClusterConfig createReplicaConfig(int primaryPort, TestStandby replica)
+      throws IOException {
     String sections =
         """
         sources: [{name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres',
@@ -264,7 +327,7 @@ class StandbyTest {
         limits: {max_replica_lag_ms: 3600000}
         """;
     return TestConfigs.createConfig(
-        directory, 1, sections.formatted(primaryPort, standby.getPort()));
+        directory, 1, sections.formatted(primaryPort, replica.getPort()));
   }
 
   private double getLagSeconds() {

@@ -9,14 +9,15 @@ import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.source.SourceDriver;
 import io.crosswind.server.source.SourceErrors;
+import java.util.stream.Collectors;
 
 /**
  * Keeps two gateways from using one server at once, with the server as the arbiter.
  *
  * <p>Each connection's {@code application_name} is {@code crosswind TAG EPOCH ROLE}, where TAG
- * identifies the cluster and the server. A new gateway terminates every session with its tag and an
- * epoch up to its own, which a role may do to its own sessions. A gateway that sees a control
- * session with a higher epoch stays disconnected.
+ * identifies the node and the server. A new gateway terminates every session with a tag of its
+ * cluster and an epoch up to its own, which a role may do to its own sessions. A gateway that sees
+ * a control session with a higher epoch stays disconnected.
  */
 final class Fence {
   private static final String CLAIM_SQL =
@@ -33,15 +34,21 @@ final class Fence {
       """;
 
   private final String prefix;
+  private final String clusterPrefixRegex;
   private final long epoch;
 
   Fence(String server, SourceDriver.Ownership ownership) {
-    int tag =
-        Hashing.murmur3_32_fixed()
-            .hashUnencodedChars(ownership.clusterKey() + " " + server)
-            .asInt();
-    prefix = "crosswind %08x ".formatted(tag);
+    prefix = "crosswind %s ".formatted(formatTag(ownership.nodeKey(), server));
+    clusterPrefixRegex =
+        ownership.clusterNodeKeys().stream()
+            .map(key -> formatTag(key, server))
+            .collect(Collectors.joining("|", "crosswind (", ") "));
     epoch = ownership.epoch();
+  }
+
+  private static String formatTag(String nodeKey, String server) {
+    return "%08x"
+        .formatted(Hashing.murmur3_32_fixed().hashUnencodedChars(nodeKey + " " + server).asInt());
   }
 
   String getControlName() {
@@ -78,7 +85,7 @@ final class Fence {
   void claimServer(PostgresConnection connection) {
     String higherEpoch =
         connection
-            .execute(CLAIM_SQL, prefix, Long.toString(epoch))
+            .execute(CLAIM_SQL, clusterPrefixRegex, Long.toString(epoch))
             .getFirstRow()
             .getNullableString(0);
     if (higherEpoch != null) {

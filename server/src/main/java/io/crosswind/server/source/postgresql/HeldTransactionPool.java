@@ -34,12 +34,13 @@ final class HeldTransactionPool {
   /** Includes the transactions that are closing. */
   private int transactionCount;
 
+  private long changeNanos;
   private CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
 
   HeldTransactionPool(PostgresSession session, int workerCount) {
     this.session = session;
     regularCount = workerCount / 2;
-    maxCount = workerCount - Math.max(1, workerCount / 4);
+    maxCount = workerCount - Math.max(1, workerCount / 8);
   }
 
   /** Returns a new transaction, unless too many are held. */
@@ -88,6 +89,13 @@ final class HeldTransactionPool {
     }
   }
 
+  /** Returns how long all transactions have been held without any of them ending. */
+  synchronized double getStallSeconds() {
+    return maxCount > 0 && transactionCount == maxCount
+        ? (double) (System.nanoTime() - changeNanos) / 1e9
+        : 0;
+  }
+
   synchronized void sendKeepalives() {
     references.elementSet().forEach(HeldTransaction::sendKeepalive);
   }
@@ -113,6 +121,7 @@ final class HeldTransactionPool {
 
   private synchronized void addTransactions(int count) {
     transactionCount += count;
+    changeNanos = System.nanoTime();
     nextChange.complete(true);
     nextChange = new CompletableFuture<>();
   }

@@ -63,9 +63,19 @@ final class PostgresSession implements ServerSession {
       FROM pg_is_in_recovery() AS r\
       """;
 
+  /**
+   * The status is null without {@code pg_read_all_stats}. A receiver that cannot stream stays
+   * behind the replay. A log that ends at a page boundary ends in an incomplete record, which
+   * cannot be replayed yet.
+   */
   private static final String RECOVERY_PROGRESS_SQL =
       """
-      SELECT (SELECT pg_last_wal_receive_lsn() - '0/0' FROM pg_stat_wal_receiver),
+      SELECT (SELECT CASE WHEN received % 8192 = 0 AND received - replayed < 32768
+            AND NOT pg_is_wal_replay_paused() AND current_setting('recovery_min_apply_delay') = '0'
+          THEN replayed ELSE received END
+        FROM pg_stat_wal_receiver, (SELECT pg_last_wal_replay_lsn() - '0/0' AS replayed,
+          pg_last_wal_receive_lsn() - '0/0' AS received) AS offsets
+        WHERE coalesce(status, 'streaming') = 'streaming' AND replayed <= received),
         coalesce(date_part('epoch', clock_timestamp() - pg_last_xact_replay_timestamp()), 'Infinity')\
       """;
 
@@ -155,6 +165,11 @@ final class PostgresSession implements ServerSession {
   public Snapshot reserveSnapshot(long notBeforeNanos, CancellationToken cancellation) {
     return new PostgresSnapshot(
         this, exporters, heldTransactions.acquireTransaction(notBeforeNanos, cancellation));
+  }
+
+  @Override
+  public double getReservationStallSeconds() {
+    return heldTransactions.getStallSeconds();
   }
 
   @Override

@@ -27,7 +27,7 @@ final class WorkerLease implements AutoCloseable {
   private static final long MIN_RESULT_BYTE_COUNT = 64 << 10;
 
   private static final Duration CANCEL_INTERVAL = Duration.ofMillis(100);
-  private static final int MAX_CANCEL_COUNT = 10;
+  private static final int MAX_CANCEL_COUNT = 30;
 
   private final Worker worker;
 
@@ -170,7 +170,13 @@ final class WorkerLease implements AutoCloseable {
   }
 
   private void cancelUntilClosed(Supplier<CompletableFuture<?>> cancellationSender) {
+    long byteCount = 0;
     for (int count = 0; ; count++) {
+      // On a slow path, the rows that were sent before the cancellation are still arriving.
+      if (byteCount != worker.connection.getReceivedByteCount()) {
+        byteCount = worker.connection.getReceivedByteCount();
+        count = 0;
+      }
       CompletableFuture<?> cancellation;
       synchronized (this) {
         if (isClosed) {
