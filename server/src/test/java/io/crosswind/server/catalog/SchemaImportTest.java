@@ -297,4 +297,30 @@ class SchemaImportTest {
           .isEqualTo("1|7|x; 2|null|null");
     }
   }
+
+  @Test
+  void storedObjectNamesAndLogPositionsCanBeCast() {
+    server.executeScript(
+        "a",
+        "CREATE TABLE changes AS SELECT 'integer'::regtype AS column_type, '0/10'::pg_lsn AS position");
+    node.awaitTable("a.changes");
+    assertThat(node.query("SELECT column_type::text, position::text FROM a.changes"))
+        .isEqualTo("integer|0/10");
+  }
+
+  @Test
+  void domainValuesAreNotSentToASourceThatWouldRejectThem() {
+    for (String source : List.of("a", "b")) {
+      server.executeScript(
+          source,
+          """
+          CREATE DOMAIN positive AS int; CREATE TABLE keys AS SELECT (-1)::positive AS key;
+          CREATE TABLE facts AS SELECT id, 1::positive AS key FROM generate_series(1, 100000) id;
+          ALTER DOMAIN positive ADD CHECK (VALUE > 0) NOT VALID; ANALYZE keys, facts
+          """);
+      node.awaitTable(source + ".facts");
+    }
+    assertThat(node.query("SELECT k.key, f.id FROM a.keys k JOIN b.facts f ON k.key + f.id < 1"))
+        .isEqualTo("-1|1");
+  }
 }

@@ -100,6 +100,22 @@ class PlanSwitchTest {
   }
 
   @Test
+  void finishedStatementKeepsItsIdWhenItsGroupsAreFewer() {
+    CostModel costModel = PlanFixtures.createCostModel(1);
+    for (int modulus = 2; modulus < 10; modulus++) {
+      stages.clear();
+      startQuery(
+          "SELECT token, topic %% %d, max(body) FROM notes GROUP BY 1, 2".formatted(modulus),
+          costModel);
+      List.of("near", "far1", "far2")
+          .forEach(server -> report(server, createProgress(State.FINISHED, 60, 1, 1)));
+      planSpace.reestimatePlan(plan, costModel, getProgress());
+      Plan candidate = planSpace.choosePlan(costModel, getProgress(), new SplittableRandom(1));
+      assertThat(getProgress().repeatsFinishedWork(candidate)).as("modulus %d", modulus).isFalse();
+    }
+  }
+
+  @Test
   void rejectsPlanThatReadsTheTableOfAFinishedStageAgain() {
     startQuery(LOOKUP_SQL, PlanFixtures.createCostModel(1));
     report("crm", createProgress(State.FINISHED, 10, 0.01, 0.01));

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -183,7 +184,7 @@ final class StageRun {
   private void executeUnderAssumptions(List<List<Spool>> inputs) {
     assumptions.checkNode(stage.site(), services);
     try {
-      executeOperation(inputs);
+      executeOperation(AggregateInputs.skipUnneededInputs(stage.operation(), inputs, cancellation));
     } catch (QueryException failure) {
       assumptions.checkNode(stage.site(), services);
       throw failure;
@@ -241,7 +242,8 @@ final class StageRun {
   }
 
   private void executeAtSource(Operation.SourceSql sql, List<List<Spool>> inputs) {
-    SnapshotLease lease = Objects.requireNonNull(snapshot).getLease();
+    SiteSnapshot siteSnapshot = Objects.requireNonNull(snapshot);
+    SnapshotLease lease = siteSnapshot.getLease();
     List<SourceStatement.Input> parameters = new ArrayList<>();
     for (int index = 0; index < inputs.size(); index++) {
       List<Batch> batches = StageInputs.collectParameter(inputs.get(index), cancellation);
@@ -263,8 +265,15 @@ final class StageRun {
             .withPages(stage.work().expected().pageReads(), sql.chunking())
             .withColumnTypes(stage.columnTypes())
             .withKeyedScan(sql.keyedScan());
-    clock.applyTiming(lease.execute(statement, clock, this::appendBatch, cancellation));
-    Objects.requireNonNull(snapshot).recordReport();
+    Consumer<Batch> sink =
+        batch -> {
+          if (output.getRowCount() == 0) {
+            siteSnapshot.recordReport();
+          }
+          appendBatch(batch);
+        };
+    clock.applyTiming(lease.execute(statement, clock, sink, cancellation));
+    siteSnapshot.recordReport();
   }
 
   /** PostgreSQL can spill the few states that the engine cannot, such as one window partition. */
