@@ -53,7 +53,9 @@ public final class Leakproofness {
 
   private static boolean isLeakproofNode(Scalar node) {
     return switch (node) {
-      case Variable _, Constant _, And _, Or _, Not _, NullTest _ -> true;
+      case Variable _, And _, Or _, Not _, NullTest _ -> true;
+      // The constraints of a domain are checked when its literal is evaluated.
+      case Constant _ -> !Types.isUserDefined(node.type());
       case Case _, Coalesce _ -> hasBuiltInCollation(node);
       case Comparison(var _, var left, var right) ->
           Types.isOrderedScalar(left.type())
@@ -86,7 +88,8 @@ public final class Leakproofness {
   }
 
   private static boolean isTotalCast(Call call) {
-    if (call.routine().syntax() != Routine.Syntax.CAST) {
+    if (call.routine().syntax() != Routine.Syntax.CAST
+        || Types.isArray(call.type()) != Types.isArray(call.arguments().getFirst().type())) {
       return false;
     }
     Scalar operand = call.arguments().getFirst();

@@ -88,3 +88,8 @@ SELECT count(*) FROM other JOIN (
 SELECT count(*) FROM other JOIN (
   SELECT extract(day FROM date_trunc(CASE WHEN note > 'h' THEN 'timezone' ELSE 'year' END, now()))::int AS id
   FROM barrier_orders o JOIN barrier_consents c ON c.id = customer_id WHERE is_visible OFFSET 0) v USING (id);
+
+-- A cast of text to an array parses it, and so stays above a barrier.
+-- without retry
+SELECT count(*) FROM (SELECT o.* FROM barrier_orders o JOIN barrier_consents c ON c.id = customer_id WHERE is_visible OFFSET 0) v
+  WHERE (CASE WHEN id = 40 THEN note END)::text[] IS NULL;
