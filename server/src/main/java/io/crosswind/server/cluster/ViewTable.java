@@ -61,7 +61,16 @@ record ViewTable(long version, List<SavedView> views, long transactionId) {
                     .filter(transaction.droppedNames()::contains)
                     .anyMatch(input ->
                         view.version() != transaction.id() || !viewsByName.containsKey(input)));
-    return isInputDropped || Graphs.hasCycle(dependencies)
+    // The session has counted too, so only a concurrent transaction can cause this.
+    boolean exceedsOwnerLimit =
+        transaction.savedViews().stream()
+            .anyMatch(added ->
+                findView(added.name()) == null
+                    && viewsByName.values().stream()
+                            .filter(view -> view.owner().equals(added.owner()))
+                            .count()
+                        > SavedView.MAX_COUNT_PER_OWNER);
+    return isInputDropped || exceedsOwnerLimit || Graphs.hasCycle(dependencies)
         ? Optional.empty()
         : Optional.of(
             new ViewTable(version + 1, List.copyOf(viewsByName.values()), transaction.id()));

@@ -11,10 +11,26 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ViewStoreTest {
+  @Test
+  void rejectsViewBeyondItsOwnersLimit() {
+    var table =
+        new ViewTable(
+            1,
+            IntStream.range(0, SavedView.MAX_COUNT_PER_OWNER)
+                .mapToObj(index -> createView("v" + index, 1))
+                .toList(),
+            1);
+
+    assertThat(table.applyTransaction(createSave(createView("extra", 2), SavedView.ABSENT_VERSION)))
+        .isEmpty();
+    assertThat(table.applyTransaction(createSave(createView("v0", 2), 1))).isPresent();
+  }
+
   @Test
   void replicatesViewsToEveryNodeAndKeepsThemOverARestart(@TempDir Path directory)
       throws IOException {
