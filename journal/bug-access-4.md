@@ -6,7 +6,7 @@
 
 **Cause.** A user was only a name.
 
-**Fix.** `add-user` gives a new name a random `id`. Sessions, queries, idempotency keys and views belong to the name and that ID. Existing accounts have none, and keep what they own.
+**Fix.** The users file counts the removals of each name. Sessions, queries, idempotency keys and views belong to the name and that count. A random ID was tried first, but a file that is generated again, or on each node, then separated users from what they own. An entry that is deleted by hand is not counted.
 
 **Test.** `AccountTest.givesANewAccountNothingOfARemovedOneWithTheSameName`.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The server moved as soon as the snapshots from before the drain had closed.
 
-**Fix.** It also stays for later ones that are over a second old, within the 20 s.
+**Fix.** It also stays for later ones that are over a second old, within the 20 s. A result that has not started to leave is withheld while one of its stages is on a draining node, so that stage can run again.
 
-**Test.** `ClusterTest.keepsAServerAtADrainingGatewayUntilItsEarlierSnapshotsEnd`.
+**Test.** `DownloadDrainTest.repeatsAnExportThatStartsDuringItsGatewaysDrainAndOutlastsIt`, `ClusterTest.keepsAServerAtADrainingGatewayUntilItsEarlierSnapshotsEnd`.
 
-**Cost.** A busy gateway takes the whole 20 s to stop.
+**Cost.** A busy gateway takes the whole 20 s to stop, and the first row of such an export is later.

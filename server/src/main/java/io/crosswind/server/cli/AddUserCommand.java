@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -61,16 +60,12 @@ final class AddUserCommand implements Callable<Integer> {
                       .formatted(usersFile, group));
             }
           }
-          Optional<Account> previous = Optional.ofNullable(accounts.users().get(user.name()));
-          String accountId =
-              previous
-                  .map(account -> account.user().accountId())
-                  .orElseGet(() -> UUID.randomUUID().toString());
           ScramVerifier verifier =
               newVerifier
-                  .or(() -> previous.map(Account::verifier))
+                  .or(() ->
+                      Optional.ofNullable(accounts.users().get(user.name())).map(Account::verifier))
                   .orElseThrow(options::createUnknownUserError);
-          accounts.users().put(user.name(), new Account(user.withAccountId(accountId), verifier));
+          accounts.users().put(user.name(), new Account(user, verifier));
         });
     System.out.printf(
         "%s: user \"%s\" %s. Copy the file to every node; no restart is needed.%n",

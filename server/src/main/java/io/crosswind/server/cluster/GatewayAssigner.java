@@ -94,7 +94,11 @@ final class GatewayAssigner {
       // Short statements from after the drain began would keep the server here until the node
       // exits.
       long drainNanos = drainStartNanos.computeIfAbsent(gateway, _ -> nowNanos);
-      return nowNanos - drainNanos < MAX_DRAIN_DELAY.toNanos()
+      return membership
+              .findStatus(gateway)
+              .filter(status -> status.role().isStopping() || !status.role().isDraining())
+              .isPresent()
+          && nowNanos - drainNanos < MAX_DRAIN_DELAY.toNanos()
           && membership
               .findSnapshotStartNanos(gateway, server)
               .filter(startNanos ->

@@ -367,6 +367,7 @@ final class GossipMembership implements Membership {
     var role =
         new NodeStatus.Role(
             isDraining(localNode),
+            isStopping,
             raft.leaderTerm(),
             hasLog,
             isLogComplete.getAsBoolean(),

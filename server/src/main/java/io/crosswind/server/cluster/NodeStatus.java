@@ -40,6 +40,7 @@ record NodeStatus(
   /**
    * The part of the status that other nodes must learn at once.
    *
+   * @param isStopping whether the node drains because it is shutting down
    * @param leaderTerm the Raft term if the node is the leader, else 0
    * @param hasLog whether the node holds any log entry
    * @param isLogComplete see {@link RaftVoter#isLogComplete}
@@ -52,6 +53,7 @@ record NodeStatus(
    */
   record Role(
       boolean isDraining,
+      boolean isStopping,
       long leaderTerm,
       boolean hasLog,
       boolean isLogComplete,

@@ -2,6 +2,7 @@ package io.crosswind.server.cluster;
 
 import com.google.common.collect.Maps;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.config.ServerConfig;
 import java.time.Duration;
 import java.util.HashMap;
@@ -103,9 +104,10 @@ final class ServerChecker {
       loginCheck.accept(server);
       probe.nextLoginNanos = System.nanoTime() + LOGIN_VALIDITY_NANOS;
       return true;
-    } catch (QueryException _) {
+    } catch (QueryException failure) {
       probe.nextLoginNanos = System.nanoTime();
-      return false;
+      // A server without a free connection refuses every node alike.
+      return failure.getError().sqlState().equals(SqlState.TOO_MANY_CONNECTIONS);
     }
   }
 }

@@ -90,9 +90,11 @@ public final class HttpServer implements AutoCloseable {
             }
           });
           config.routes.get(
-              HEALTH_PATH, context -> reportHealth(context, dispatcher, isCopyingLog));
+              HEALTH_PATH,
+              context -> reportHealth(context, dispatcher, accessControl, isCopyingLog));
           config.routes.head(
-              HEALTH_PATH, context -> reportHealth(context, dispatcher, isCopyingLog));
+              HEALTH_PATH,
+              context -> reportHealth(context, dispatcher, accessControl, isCopyingLog));
           config.routes.get(
               "/v1/cluster", context -> context.json(ApiJson.formatStatus(clusterStatus.get())));
           config.routes.get(
@@ -156,9 +158,13 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private static void reportHealth(
-      Context context, QueryDispatcher dispatcher, BooleanSupplier isCopyingLog) {
+      Context context,
+      QueryDispatcher dispatcher,
+      AccessControl accessControl,
+      BooleanSupplier isCopyingLog) {
     dispatcher
         .findUnavailabilityReason()
+        .or(accessControl::findAuditProblem)
         .or(() ->
             Optional.of("this voter is copying the query log from the leader")
                 .filter(_ -> isCopyingLog.getAsBoolean()))

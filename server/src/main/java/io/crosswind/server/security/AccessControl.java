@@ -100,4 +100,10 @@ public final class AccessControl {
   public void recordEvent(String event, Client client, Map<String, String> details) {
     auditLog.recordEvent(event, client, details);
   }
+
+  /** Returns why requests cannot be audited, except for a full disk, which has its own check. */
+  public Optional<String> findAuditProblem() {
+    return Optional.of("this node cannot write its audit log")
+        .filter(_ -> auditLog.hasWriteFailed() && !auditLog.canOpenFile());
+  }
 }

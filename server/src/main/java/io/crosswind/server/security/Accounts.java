@@ -6,15 +6,21 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
  * The contents of the users file: accounts and the grants of groups, by name and in the file's
  * order.
+ *
+ * @param removalCounts how often each user name has been removed
  */
-public record Accounts(Map<String, Account> users, Map<String, List<Grant>> groups) {
+public record Accounts(
+    Map<String, Account> users,
+    Map<String, List<Grant>> groups,
+    Map<String, Integer> removalCounts) {
   static Accounts createEmpty() {
-    return new Accounts(new LinkedHashMap<>(), new LinkedHashMap<>());
+    return new Accounts(new LinkedHashMap<>(), new LinkedHashMap<>(), new LinkedHashMap<>());
   }
 
   /** Returns the accounts, each with its groups' grants added to its own. */
@@ -32,7 +38,7 @@ public record Accounts(Map<String, Account> users, Map<String, List<Grant>> grou
                       user.isAdmin(),
                       grants.stream().map(grant -> grant.resolveSchema(sourceNames)).toList(),
                       user.groups(),
-                      user.accountId()),
+                      Objects.toString(removalCounts.get(user.name()), "")),
                   account.verifier());
             }));
   }

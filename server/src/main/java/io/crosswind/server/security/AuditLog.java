@@ -8,8 +8,8 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.config.ConfigException;
+import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +45,7 @@ final class AuditLog {
   private final long maxFileByteCount;
   private final Cache<String, Long> quotaRefillNanos =
       CacheBuilder.newBuilder().maximumSize(MAX_QUOTA_COUNT).build();
-  private boolean hasWriteFailed;
+  private volatile boolean hasWriteFailed;
 
   AuditLog(Path file) {
     this(file, MAX_FILE_BYTE_COUNT);
@@ -66,6 +66,19 @@ final class AuditLog {
     return text.codePointCount(0, text.length()) <= MAX_TRUNCATED_LENGTH
         ? text
         : text.substring(0, text.offsetByCodePoints(0, MAX_TRUNCATED_LENGTH)) + "...";
+  }
+
+  boolean canOpenFile() {
+    try {
+      appendBytes(new byte[0]);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  boolean hasWriteFailed() {
+    return hasWriteFailed;
   }
 
   void recordEvent(String event, Client client, Map<String, String> details) {
@@ -136,13 +149,12 @@ final class AuditLog {
 
   /** Leaves no partial line after a failure. A FileChannel would fail in an interrupted thread. */
   private void appendBytes(byte[] bytes) throws IOException {
-    try (var output = new RandomAccessFile(file.toFile(), "rw")) {
-      long length = output.length();
-      output.seek(length);
+    try (var output = new FileOutputStream(file.toFile(), /* append= */ true)) {
+      long length = file.toFile().length();
       try {
         output.write(bytes);
       } catch (IOException failure) {
-        output.setLength(length);
+        output.getChannel().truncate(length);
         throw failure;
       }
     }

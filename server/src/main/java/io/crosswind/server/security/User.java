@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  *
  * @param isAdmin whether the user reads every table, and sees and cancels every user's queries
  * @param groups the groups whose grants the user has too
- * @param accountId distinguishes successive accounts of one name; empty if the file has no ID
+ * @param accountId distinguishes successive accounts of one name; empty for the first
  */
 public record User(
     String name, boolean isAdmin, List<Grant> grants, List<String> groups, String accountId) {
@@ -34,10 +34,6 @@ public record User(
 
   public User(String name, boolean isAdmin, List<Grant> grants) {
     this(name, isAdmin, grants, List.of(), "");
-  }
-
-  public User withAccountId(String newAccountId) {
-    return new User(name, isAdmin, grants, groups, newAccountId);
   }
 
   /** Returns the value that identifies this account as the owner of a query or a view. */
@@ -92,12 +88,13 @@ public record User(
   }
 
   private boolean isBarrier(NamedRelation relation) {
-    return hasGrantOnView(relation.name()) && !canReadEveryTable(relation);
+    return hasGrantOnView(relation.name()) && !canReadInputs(relation);
   }
 
-  private boolean canReadEveryTable(NamedRelation relation) {
+  private boolean canReadInputs(NamedRelation relation) {
     return relation.viewSql() == null
         ? canReadTable(relation.name())
-        : relation.inputs().stream().allMatch(this::canReadEveryTable);
+        : relation.inputs().stream()
+            .allMatch(input -> hasGrantOnView(input.name()) || canReadInputs(input));
   }
 }

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /** Reads and writes the YAML file that lists the users. */
 public final class UsersFile {
-  /** Version 2 adds groups, and version 3 the IDs of accounts. */
+  /** Version 2 adds groups, and version 3 the removed names. */
   private static final int FORMAT_VERSION = 3;
 
   private static final YAMLMapper YAML =
@@ -35,7 +35,7 @@ public final class UsersFile {
   /** Throws ConfigException. */
   static Accounts readAccounts(Path file) {
     YamlValue root = YamlValue.readFile(file);
-    root.checkKeys("version", "groups", "users");
+    root.checkKeys("version", "groups", "users", "removed");
     root.findValue("version").ifPresent(version -> version.asInt(1, FORMAT_VERSION));
     Accounts accounts = Accounts.createEmpty();
     for (YamlValue entry : root.listItems("groups")) {
@@ -46,7 +46,7 @@ public final class UsersFile {
       }
     }
     for (YamlValue entry : root.listItems("users")) {
-      entry.checkKeys("name", "id", "password", "admin", "grants", "groups");
+      entry.checkKeys("name", "password", "admin", "grants", "groups");
       boolean isAdmin = entry.findValue("admin").map(YamlValue::asBoolean).orElse(false);
       List<String> groups = new ArrayList<>();
       for (YamlValue group : entry.listItems("groups")) {
@@ -56,15 +56,20 @@ public final class UsersFile {
         groups.add(group.asString());
       }
       List<Grant> grants = readGrants(entry);
-      String accountId = entry.findValue("id").map(YamlValue::asString).orElse("");
       User user =
-          entry
-              .getValue("name")
-              .parseWith(name -> new User(name, isAdmin, grants, groups, accountId));
+          entry.getValue("name").parseWith(name -> new User(name, isAdmin, grants, groups, ""));
       var account = new Account(user, entry.getValue("password").parseWith(ScramVerifier::parse));
       if (accounts.users().put(user.name(), account) != null) {
         throw entry.getValue("name").createError("duplicate user \"%s\"".formatted(user.name()));
       }
+    }
+    for (YamlValue entry : root.listItems("removed")) {
+      entry.checkKeys("name", "count");
+      accounts
+          .removalCounts()
+          .put(
+              entry.getValue("name").asString(),
+              entry.getValue("count").asInt(1, Integer.MAX_VALUE));
     }
     return accounts;
   }
@@ -83,7 +88,11 @@ public final class UsersFile {
         var _ = channel.lock()) {
       Accounts accounts =
           Files.exists(file) && Files.size(file) > 0 ? readAccounts(file) : Accounts.createEmpty();
+      List<String> previousNames = List.copyOf(accounts.users().keySet());
       change.accept(accounts);
+      previousNames.stream()
+          .filter(name -> !accounts.users().containsKey(name))
+          .forEach(name -> accounts.removalCounts().merge(name, 1, Integer::sum));
       writeAccounts(file, accounts);
     }
   }
@@ -96,6 +105,11 @@ public final class UsersFile {
         .forEach((name, grants) ->
             putStrings(
                 root.withArrayProperty("groups").addObject().put("name", name), "grants", grants));
+    // Before the users, so that a partly copied file gives no account its predecessor's identity.
+    accounts
+        .removalCounts()
+        .forEach((name, count) ->
+            root.withArrayProperty("removed").addObject().put("name", name).put("count", count));
     ArrayNode entries = root.putArray("users");
     for (Account account : accounts.users().values()) {
       User user = account.user();
@@ -105,9 +119,6 @@ public final class UsersFile {
               .put("name", user.name())
               .put("password", account.verifier().formatText())
               .put("admin", user.isAdmin());
-      if (!user.accountId().isEmpty()) {
-        entry.put("id", user.accountId());
-      }
       putStrings(entry, "grants", user.grants());
       if (!user.groups().isEmpty()) {
         putStrings(entry, "groups", user.groups());

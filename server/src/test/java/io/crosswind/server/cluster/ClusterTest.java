@@ -345,6 +345,25 @@ class ClusterTest {
     }
   }
 
+  @Test
+  void movesABusyServerAtOnceFromAGatewayThatDrainsForAFault() throws IOException {
+    try (var cluster =
+        new TestCluster(directory, TestConfigs.createConfig(directory, 3, SOURCES))) {
+      Cluster gateway = cluster.getNode("n0").cluster();
+      awaitGateway(gateway, "n0");
+      gateway.watchGateway(() -> new GatewayActivity(Set.of(), Map.of("crm", 60_000L)));
+      var membership = (GossipMembership) gateway.getMembership();
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> membership.findSnapshotStartNanos("n0", "crm").isPresent());
+
+      membership.setLogProblem(Optional.of("damaged"));
+      await()
+          .atMost(Duration.ofSeconds(18))
+          .until(() -> membership.findGateway("crm").filter("n0"::equals).isEmpty());
+    }
+  }
+
   private static void awaitGateway(Cluster cluster, String expectedNode) {
     await()
         .atMost(TIMEOUT)

@@ -122,6 +122,7 @@ class AccountTest {
       assertThat(client.getPath("/v1/queries").body())
           .contains("queries")
           .doesNotContain("unaudited");
+      assertThat(client.getPath("/v1/health").body()).contains("audit log");
     } finally {
       Files.delete(file);
       Files.move(movedFile, file);
@@ -130,10 +131,10 @@ class AccountTest {
 
   @Test
   void comparesCredentialsWithCaseOnOneConnection() throws Exception {
-    cluster.runCommand("change-me", "add-user", "cased");
-    try (var client = new ApiClient(cluster, 0, "cased", "change-me")) {
+    cluster.runCommand("change-me", "add-user", "casing");
+    try (var client = new ApiClient(cluster, 0, "casing", "change-me")) {
       String encoded =
-          Base64.getEncoder().encodeToString("cased:chanMe-me".getBytes(StandardCharsets.UTF_8));
+          Base64.getEncoder().encodeToString("casing:chanMe-me".getBytes(StandardCharsets.UTF_8));
       for (int index = 0; index < 3; index++) {
         assertThat(client.getPath("/v1/cluster").status()).isEqualTo(200);
         assertThat(

@@ -81,6 +81,17 @@ class UsersFileTest {
   }
 
   @Test
+  void givesAnAccountTheSameIdentityInEachFileUntilItsNameIsRemoved() throws IOException {
+    var user = new User("a", false, List.of());
+    Path file = writeUser(user);
+    assertThat(new UserDirectory(file, Set::of).getUser("a").getOwnerKey()).isEqualTo("a");
+
+    UsersFile.updateAccounts(file, accounts -> accounts.users().clear());
+    assertThat(new UserDirectory(writeUser(user), Set::of).getUser("a").getOwnerKey())
+        .isEqualTo("a:1");
+  }
+
+  @Test
   void rejectsPasswordsThatSaslPrepMapsToNothing() {
     assertThat(List.of("", "\u00AD", "\u200B")).noneMatch(VERIFIER::matchesPassword);
   }

@@ -100,6 +100,11 @@ final class ResultReader implements BatchSource {
       morsels.add(morsel);
       byteCount += morsel.byteCount() + morsel.rowCount();
     }
+    // A stage on a draining node may have to run again. Its rows stay in the spools meanwhile.
+    boolean hasEnded = false;
+    while (!hasEnded && execution.hasDrainingStage()) {
+      hasEnded = rows.takeMorsel() == null;
+    }
     return new Prefix(morsels, false);
   }
 
