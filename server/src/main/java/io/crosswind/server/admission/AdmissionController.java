@@ -30,7 +30,7 @@ public final class AdmissionController {
   private final LongSupplier nanoClock;
   private final Function<String, SiteStalls> stallsByNode;
   private final Supplier<LimitsConfig> limits;
-  private final UserLedger ledger = new UserLedger();
+  private final UserLedger ledger;
   private final Map<Object, DelayController> controllers = new ConcurrentHashMap<>();
   private final StaleCostModel staleModel;
   private final CoordinatorQueue coordinator;
@@ -53,6 +53,7 @@ public final class AdmissionController {
       LongSupplier nanoClock) {
     this.stallsByNode = stallsByNode;
     this.nanoClock = nanoClock;
+    ledger = new UserLedger(nanoClock);
     this.telemetry = telemetry;
     this.limits = limits;
     staleModel = new StaleCostModel(telemetry);
@@ -68,11 +69,16 @@ public final class AdmissionController {
 
   /** Returns the query's reservation, or throws a refusal with SQLSTATE 53000. */
   public Reservation admitQuery(String user, Plan plan) {
+    return admitQuery(user, plan, /* isStored= */ false);
+  }
+
+  /** If {@code isStored}, the query also copies its result to another node. */
+  public Reservation admitQuery(String user, Plan plan, boolean isStored) {
     double maxQueueSeconds = getMaxQueueSeconds();
     var predictor =
         new WaitPredictor(
             telemetry.getCostModel(), telemetry, stallsByNode, ledger, user, maxQueueSeconds);
-    for (WaitPredictor.Wait wait : predictor.listWaits(plan)) {
+    for (WaitPredictor.Wait wait : predictor.listWaits(plan, isStored)) {
       DelayController controller = getController(wait.resource());
       boolean wasOverloaded = controller.isOverloaded();
       if (!controller.tryAdmit(wait.seconds(), maxQueueSeconds)) {
@@ -91,14 +97,24 @@ public final class AdmissionController {
             wait.seconds() / 2);
       }
     }
-    return reserveQuery(user, plan);
+    return reserveQuery(user, plan, isStored);
   }
 
   /** Charges a query that is already acknowledged, and therefore never refuses it. */
   public Reservation reserveQuery(String user, Plan plan) {
-    var reservation = new Reservation(telemetry, ledger, user);
+    return reserveQuery(user, plan, /* isStored= */ false);
+  }
+
+  private Reservation reserveQuery(String user, Plan plan, boolean isStored) {
+    var reservation = new Reservation(telemetry, ledger, user, isStored);
     reservation.updatePlan(plan);
     return reservation;
+  }
+
+  /** Returns whether several large queries compete for this node's saturated cores. */
+  public boolean isSaturatedByLargeQueries() {
+    return telemetry.isCpuSaturated()
+        && ledger.getMedianAgeSeconds(WaitPredictor.MIN_SAMPLE_COUNT) > 0;
   }
 
   /** Plans a statement that {@link #admitAnalysis} has admitted. A refusal now would come late. */

@@ -2,14 +2,19 @@ package io.crosswind.server.admission;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosswind.planner.cost.ClusterCostModel;
+import io.crosswind.planner.cost.ClusterState;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Stage;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * The work that a plan needs from one resource, until the stage {@code stageId} has ended.
@@ -43,6 +48,31 @@ record Demand(long stageId, Resource resource, double amount) {
     }
     addTransfers(demands, stages, plan.result(), RESULT_ID, model.getCoordinatorNode());
     return demands;
+  }
+
+  /**
+   * Returns the transfer of a stored result's second copy, to the nearest node of another region.
+   */
+  static Optional<Demand> findCopyDemand(Plan plan, ClusterCostModel model) {
+    double byteCount =
+        plan.stages().stream()
+            .filter(stage -> plan.result().producerIds().contains(stage.id()))
+            .mapToDouble(stage -> estimateByteCount(stage, plan.result()))
+            .sum();
+    if (byteCount < MIN_QUEUED_BYTE_COUNT) {
+      return Optional.empty();
+    }
+    ClusterState state = model.getState();
+    String coordinator = model.getCoordinatorNode();
+    Function<String, String> regionOf = node -> requireNonNull(state.nodes().get(node)).region();
+    return model.listNodes().stream()
+        .filter(node -> !node.equals(coordinator))
+        .min(
+            Comparator.<String, Boolean>comparing(
+                    node -> regionOf.apply(node).equals(regionOf.apply(coordinator)))
+                .thenComparingDouble(node -> state.getLink(coordinator, node).roundTripSeconds()))
+        .map(
+            node -> new Demand(RESULT_ID, new Resource.LinkResource(coordinator, node), byteCount));
   }
 
   private static void addTransfers(

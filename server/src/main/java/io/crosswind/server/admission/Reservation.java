@@ -1,5 +1,6 @@
 package io.crosswind.server.admission;
 
+import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.telemetry.Telemetry;
@@ -10,20 +11,24 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The work that one admitted query has charged. Every method is a no-op after {@link #close}. */
 public final class Reservation implements AutoCloseable {
   private final Telemetry telemetry;
   private final UserLedger ledger;
   private final String user;
+  private final boolean isStored;
 
   private final Map<Long, List<Demand>> demandsByStage = new HashMap<>();
   private final Map<Long, Telemetry.StageReservation> stageReservations = new HashMap<>();
   private final Set<Long> releasedStageIds = new HashSet<>();
   private boolean isClosed;
   private boolean isRunning;
+  private boolean isTimed;
 
-  Reservation(Telemetry telemetry, UserLedger ledger, String user) {
+  Reservation(Telemetry telemetry, UserLedger ledger, String user, boolean isStored) {
+    this.isStored = isStored;
 
     this.telemetry = telemetry;
     this.ledger = ledger;
@@ -37,8 +42,12 @@ public final class Reservation implements AutoCloseable {
     if (isClosed) {
       return;
     }
+    isTimed = WaitPredictor.isWaitSample(plan);
+    ClusterCostModel model = telemetry.getCostModel();
     Map<Long, List<Demand>> planned =
-        Demand.listDemands(plan, telemetry.getCostModel()).stream()
+        Stream.concat(
+                Demand.listDemands(plan, model).stream(),
+                isStored ? Demand.findCopyDemand(plan, model).stream() : Stream.empty())
             .filter(demand -> !releasedStageIds.contains(demand.stageId()))
             .collect(Collectors.groupingBy(Demand::stageId));
     for (long stageId : List.copyOf(demandsByStage.keySet())) {
@@ -87,7 +96,11 @@ public final class Reservation implements AutoCloseable {
   private void updateRunningState() {
     if (isRunning == stageReservations.isEmpty()) {
       isRunning = !isRunning;
-      ledger.addRunningQueries(isRunning ? 1 : -1);
+      if (isRunning) {
+        ledger.addRunningQuery(this, isTimed);
+      } else {
+        ledger.removeRunningQuery(this);
+      }
     }
   }
 }

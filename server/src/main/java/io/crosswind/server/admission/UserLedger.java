@@ -1,21 +1,34 @@
 package io.crosswind.server.admission;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimap;
 import io.crosswind.planner.cost.Backlog;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** The unfinished queries and demands of each user at this coordinator. */
 final class UserLedger {
   private final Map<String, Integer> queryCountsByUser = new HashMap<>();
   private final Map<Resource, Multimap<String, Demand>> demands = new HashMap<>();
   private int queryCount;
+
+  /** The running queries whose age measures the wait, oldest first. */
+  private final Map<Reservation, Long> startNanosByTimedQuery = new LinkedHashMap<>();
+
+  private final LongSupplier nanoClock;
+
   private int runningQueryCount;
 
   /** The demands at one resource, as one user competes with them. */
   record Usage(Backlog ownBacklog, Backlog totalBacklog, int otherUserCount) {}
+
+  UserLedger(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
 
   synchronized void addQueries(String user, int count) {
     queryCount += count;
@@ -35,8 +48,26 @@ final class UserLedger {
         });
   }
 
-  synchronized void addRunningQueries(int count) {
-    runningQueryCount += count;
+  synchronized void addRunningQuery(Reservation query, boolean isTimed) {
+    runningQueryCount++;
+    if (isTimed) {
+      startNanosByTimedQuery.put(query, nanoClock.getAsLong());
+    }
+  }
+
+  synchronized void removeRunningQuery(Reservation query) {
+    runningQueryCount--;
+    startNanosByTimedQuery.remove(query);
+  }
+
+  /** Returns the median age of the timed queries, or 0 if fewer than {@code minQueryCount} run. */
+  synchronized double getMedianAgeSeconds(int minQueryCount) {
+    int count = startNanosByTimedQuery.size();
+    return count < minQueryCount
+        ? 0
+        : (double)
+                (nanoClock.getAsLong() - Iterables.get(startNanosByTimedQuery.values(), count / 2))
+            / 1e9;
   }
 
   /** Returns the number of queries that have an unfinished stage. */

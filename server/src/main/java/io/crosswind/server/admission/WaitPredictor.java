@@ -46,20 +46,36 @@ record WaitPredictor(
    */
   private static final double STALL_WAIT_FACTOR = 5;
 
+  /** The estimate does not cover the sharing of a link by the copies of results. */
+  private static final double COPY_START_FRACTION = 0.5;
+
+  private static final double MAX_SAMPLE_IDLE_SECONDS = 2;
+  static final int MIN_SAMPLE_COUNT = 4;
+
   record Wait(Resource resource, double seconds) {}
+
+  /** Returns whether the query is large, and yet so short that its age is nearly all waiting. */
+  static boolean isWaitSample(Plan plan) {
+    return isLarge(plan)
+        && plan.stages().stream().mapToDouble(stage -> stage.work().expected().idleSeconds()).sum()
+            <= MAX_SAMPLE_IDLE_SECONDS;
+  }
+
+  private static boolean isLarge(Plan plan) {
+    return plan.stages().stream().mapToDouble(stage -> stage.work().expected().byteCount()).sum()
+        >= MIN_LARGE_BYTE_COUNT;
+  }
 
   /**
    * Returns the waits, longest first. Queues serve by the query's arrival, so waits in sequence
    * overlap.
    */
-  List<Wait> listWaits(Plan plan) {
+  List<Wait> listWaits(Plan plan, boolean isStored) {
     Map<Resource, Double> amounts = new HashMap<>();
     for (Demand demand : Demand.listDemands(plan, model)) {
       amounts.merge(demand.resource(), demand.amount(), Math::max);
     }
-    boolean isLarge =
-        plan.stages().stream().mapToDouble(stage -> stage.work().expected().byteCount()).sum()
-            >= MIN_LARGE_BYTE_COUNT;
+    boolean isLarge = isLarge(plan);
     List<Wait> waits = new ArrayList<>();
     amounts.forEach(
         (resource, amount) -> waits.add(new Wait(resource, predictWait(resource, amount, false))));
@@ -67,8 +83,12 @@ record WaitPredictor(
         .flatMap(stage -> Stream.of(predictScanWait(stage), predictStallWait(stage, isLarge)))
         .filter(wait -> wait.seconds() > 0)
         .forEach(waits::add);
+    if (isStored) {
+      Demand.findCopyDemand(plan, model).map(this::predictCopyWait).ifPresent(waits::add);
+    }
     if (isLarge) {
       waits.add(predictLargeQueryWait(plan, amounts));
+      waits.add(measureLargeQueryWait());
     }
     return waits.stream().sorted(Comparator.comparingDouble(Wait::seconds).reversed()).toList();
   }
@@ -91,6 +111,25 @@ record WaitPredictor(
     return new Wait(
         (serverWait.seconds() > nodeWait.seconds() ? serverWait : nodeWait).resource(),
         serverWait.seconds() + nodeWait.seconds());
+  }
+
+  /** Corrects a prediction that is too low. A running query is halfway through on average. */
+  private Wait measureLargeQueryWait() {
+    var coordinator = new Site.Node(model.getCoordinatorNode(), 0);
+    return new Wait(
+        new Resource.SiteResource(coordinator),
+        isBusy(model.getLoad(coordinator)) ? 2 * ledger.getMedianAgeSeconds(MIN_SAMPLE_COUNT) : 0);
+  }
+
+  private boolean isBusy(LoadState nodeLoad) {
+    return telemetry.isCpuSaturated() || nodeLoad.computeSlowdown(1) >= MIN_BUSY_SLOWDOWN;
+  }
+
+  private Wait predictCopyWait(Demand copy) {
+    return new Wait(
+        copy.resource(),
+        predictLinkWait(
+            (Resource.LinkResource) copy.resource(), copy.amount(), COPY_START_FRACTION));
   }
 
   private Wait predictStallWait(Stage stage, boolean isLarge) {
@@ -154,7 +193,7 @@ record WaitPredictor(
               .min()
               .orElseGet(() -> predictSiteWait(resource, server, amount, isLarge));
       case Resource.SiteResource(Site site) -> predictSiteWait(resource, site, amount, isLarge);
-      case Resource.LinkResource link -> predictLinkWait(link, amount);
+      case Resource.LinkResource link -> predictLinkWait(link, amount, START_FRACTION);
       // Small queries overtake transfers, and a large one counts them in the node's backlog.
       case Resource.TransferResource _ -> 0;
     };
@@ -195,7 +234,7 @@ record WaitPredictor(
    * known, so they are scaled by its share of the nodes' stages.
    */
   private LoadState addTransferBacklog(LoadState load, String node) {
-    if (!telemetry.isCpuSaturated() && load.computeSlowdown(1) < MIN_BUSY_SLOWDOWN) {
+    if (!isBusy(load)) {
       return load;
     }
     double totalCount = 0;
@@ -213,7 +252,8 @@ record WaitPredictor(
   }
 
   /** The sender reports only its send window; the rest of the backlog is this coordinator's own. */
-  private double predictLinkWait(Resource.LinkResource resource, double textByteCount) {
+  private double predictLinkWait(
+      Resource.LinkResource resource, double textByteCount, double startFraction) {
     ClusterState state = model.getState();
     LinkState link =
         Route.chooseRoute(
@@ -226,12 +266,19 @@ record WaitPredictor(
     Backlog backlog = ledger.getUsage(user, resource, secondsPerByte).totalBacklog();
     return Math.max(
         link.queuedByteCount() / link.bytesPerSecond(),
-        computeWait(LoadState.of(1, 1, 1).withBacklog(backlog), textByteCount * secondsPerByte));
+        computeWait(
+            LoadState.of(1, 1, 1).withBacklog(backlog),
+            textByteCount * secondsPerByte,
+            startFraction));
   }
 
   private double computeWait(LoadState load, double idleSeconds) {
+    return computeWait(load, idleSeconds, START_FRACTION);
+  }
+
+  private double computeWait(LoadState load, double idleSeconds, double startFraction) {
     double slowdown = load.computeSlowdown(1);
-    double startSeconds = Math.min(idleSeconds, START_FRACTION * maxQueueSeconds / slowdown);
+    double startSeconds = Math.min(idleSeconds, startFraction * maxQueueSeconds / slowdown);
     return load.predictSeconds(startSeconds) - startSeconds * slowdown;
   }
 }

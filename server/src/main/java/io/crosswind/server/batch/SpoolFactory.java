@@ -70,6 +70,10 @@ public final class SpoolFactory {
     return memoryBudget;
   }
 
+  public ByteBudget getDiskBudget(String user) {
+    return userDiskBudgets.get(user);
+  }
+
   public ByteBudget getDiskBudget() {
     return diskBudget;
   }

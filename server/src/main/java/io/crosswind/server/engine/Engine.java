@@ -20,6 +20,7 @@ import io.crosswind.server.engine.partition.RowSampler;
 import io.crosswind.server.engine.partition.TransferPartitioner;
 import io.crosswind.server.engine.runtime.Collations;
 import io.crosswind.server.engine.runtime.ForcedSpills;
+import io.crosswind.server.engine.runtime.MemoryReservation;
 import io.crosswind.server.engine.runtime.MorselPool;
 import io.crosswind.server.engine.runtime.OutputGate;
 import io.crosswind.server.engine.runtime.PartitionedRows;
@@ -122,9 +123,15 @@ public final class Engine implements AutoCloseable {
     return partitions;
   }
 
+  /** Returns a reservation for state of {@code user} outside a Java stage. */
+  public MemoryReservation createReservation(String user) {
+    return new MemoryReservation(spoolFactory, user, ForcedSpills.NONE);
+  }
+
   /** Returns the columns of {@code projection}, without repeated rows if it is a key set. */
-  public static BatchSource applyProjection(BatchSource input, Projection projection) {
-    KeySet keySet = projection.isKeySet() ? new KeySet(projection) : null;
+  public static BatchSource applyProjection(
+      BatchSource input, Projection projection, MemoryReservation memory) {
+    KeySet keySet = projection.isKeySet() ? new KeySet(projection, memory) : null;
     return () -> {
       for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
         // Partitions have the projected columns already.

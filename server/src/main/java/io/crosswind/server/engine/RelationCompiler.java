@@ -18,6 +18,7 @@ import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.ColumnVector;
 import io.crosswind.server.batch.Spool;
+import io.crosswind.server.engine.expression.ColumnReference;
 import io.crosswind.server.engine.expression.ExpressionCompiler;
 import io.crosswind.server.engine.expression.RowFilter;
 import io.crosswind.server.engine.expression.VectorExpression;
@@ -322,7 +323,13 @@ final class RelationCompiler {
   }
 
   static RowSource projectRows(RowSource source, List<VectorExpression> expressions) {
-    return new MapOperator(source, batch -> evaluateExpressions(expressions, batch));
+    return new MapOperator(
+        source,
+        batch -> evaluateExpressions(expressions, batch),
+        (int)
+            expressions.stream()
+                .filter(expression -> !(expression instanceof ColumnReference))
+                .count());
   }
 
   static Batch evaluateExpressions(List<VectorExpression> expressions, Batch batch) {

@@ -1,6 +1,7 @@
 package io.crosswind.server.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.cost.LinkState;
@@ -107,6 +108,33 @@ class AdmissionControllerTest {
 
     assertThat(admitUntilRefusal("ann", plan).message()).contains("node \"us\"");
     assertThat(reservations).hasSizeBetween(10, 25);
+    assertThat(findRefusal("ann", createPlan(CRM, 0.001, 100))).isNull();
+  }
+
+  @Test
+  void refusesStoredQueriesWhoseCopiesSaturateALink() {
+    Plan localExport = createPlan(CRM, 0.001, 4e6);
+    for (int index = 0; index < 3; index++) {
+      reservations.add(admission.admitQuery("ann", localExport, /* isStored= */ true));
+    }
+
+    assertThatThrownBy(() -> admission.admitQuery("ann", localExport, /* isStored= */ true))
+        .hasMessageContaining("link from \"us\" to \"eu\"");
+    assertThat(findRefusal("ann", localExport)).isNull();
+  }
+
+  @Test
+  void refusesLargeQueriesWhileEarlierOnesAreOverdueOnBusyCores() {
+    Plan plan = createPlan(CRM, 0.01, 5e6);
+    for (int index = 0; index < 4; index++) {
+      assertThat(findRefusal("ann", plan)).isNull();
+    }
+    nowNanos.addAndGet(Duration.ofSeconds(6).toNanos());
+    assertThat(findRefusal("ann", plan)).isNull();
+
+    telemetry.isCpuSaturated = true;
+
+    assertThat(findRefusal("ann", plan).message()).contains("node \"us\"");
     assertThat(findRefusal("ann", createPlan(CRM, 0.001, 100))).isNull();
   }
 

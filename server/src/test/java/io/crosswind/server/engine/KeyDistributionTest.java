@@ -213,10 +213,13 @@ class KeyDistributionTest {
     }
   }
 
-  private static List<String> readKeySet(Spool keys, Projection projection) {
+  private List<String> readKeySet(Spool keys, Projection projection) {
     return Lists.transform(
         TestBatches.readRows(
-            Engine.applyProjection(keys.openReader(new CancellationToken()), projection)),
+            Engine.applyProjection(
+                keys.openReader(new CancellationToken()),
+                projection,
+                engine.createReservation("user"))),
         List::getFirst);
   }
 

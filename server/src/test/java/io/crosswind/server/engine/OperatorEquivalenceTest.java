@@ -91,6 +91,7 @@ class OperatorEquivalenceTest {
   private SessionSettings settings = SessionSettings.createDefault("UTC");
   private boolean isIcu;
   private int spillSeed;
+  private long diskByteCount = 8L << 30;
   private final Queue<Batch> outputBatches = new ConcurrentLinkedQueue<>();
   private StageContext.WaitListener waitListener = _ -> {};
   private SpoolFactory spoolFactory;
@@ -264,6 +265,33 @@ class OperatorEquivalenceTest {
                         Relations.project(join, join.columns().subList(0, 1)), cancellation));
 
     assertThat(rows).hasSize(hasKey ? 200_000 : 149_998);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Relation.JoinKind.class)
+  void joinsInputsWhosePartitionedCopiesExceedTheSpillSpace(Relation.JoinKind kind) {
+    diskByteCount = 24 << 20;
+    loadInputs(0, 1, 0, 0, 0);
+    connection.executeScript(
+        """
+        INSERT INTO t0 (c0, c4) SELECT nullif(n, 7), (SELECT string_agg(md5(n || '-' || i), '') FROM generate_series(1, 16) i) FROM generate_series(1, 25000) n;
+        INSERT INTO t1 (c0, c4) SELECT c0 + 100, c4 FROM t0\
+        """);
+    reloadSpools();
+    Relation join =
+        new Relation.Join(
+            kind,
+            createInput(0),
+            createInput(1),
+            new Scalar.And(
+                List.of(
+                    compareColumns(Scalar.Comparator.EQUAL, createInput(0), createInput(1), 0),
+                    compareColumns(Scalar.Comparator.LESS, createInput(0), createInput(1), 4))));
+    checkRelation(
+        Relations.project(
+            join, join.columns().stream().filter(column -> column.id() % 100 == 0).toList()),
+        false,
+        kind.name());
   }
 
   @Test
@@ -498,7 +526,7 @@ class OperatorEquivalenceTest {
   }
 
   private void loadInputs(int memoryByteCount, int keyCount, int... rowCounts) {
-    spoolFactory = new SpoolFactory(spillDirectory, memoryByteCount, 8L << 30);
+    spoolFactory = new SpoolFactory(spillDirectory, memoryByteCount, diskByteCount);
     engine = new Engine(spoolFactory, 4);
     connection = postgres.openConnection(isIcu ? "icu" : "postgres");
     connection.executeScript("SET jit = off; SET work_mem = '64MB'");

@@ -134,6 +134,22 @@ class SmallHeapTest {
   }
 
   @Test
+  void projectionOfManyColumnsLimitsItsBatches() throws SQLException {
+    checkQuery(
+        "SELECT DISTINCT %s FROM a.events x JOIN b.events y USING (id) WHERE id < 10000"
+            .formatted(
+                formatList(
+                    "(length(x.note || y.note) + %d)::text || '" + "x".repeat(100) + "'", 500)));
+  }
+
+  @Test
+  void manyDistinctAggregatesShareTheOverheadBudget() throws SQLException {
+    checkQuery(
+        "SELECT %s FROM a.events x FULL JOIN b.events y USING (id)"
+            .formatted(formatList("count(DISTINCT x.id + y.id + %d)", 200)));
+  }
+
+  @Test
   void burstOfGroupingsQueuesInsteadOfExhaustingTheHeap() throws Exception {
     String sql =
         "SELECT x.id % 4, count(DISTINCT x.note), count(DISTINCT y.created_at) FROM a.events x JOIN b.events y USING (id) GROUP BY 1";

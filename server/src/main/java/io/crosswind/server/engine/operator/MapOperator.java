@@ -2,17 +2,39 @@ package io.crosswind.server.engine.operator;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.batch.Batch;
+import io.crosswind.server.engine.runtime.BatchSizes;
 import io.crosswind.server.engine.runtime.RowSource;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 
-/** A filter or a projection: {@code function} maps each row to at most one row. */
-public record MapOperator(RowSource input, UnaryOperator<Batch> function) implements RowSource {
+/**
+ * A filter or a projection: {@code function} maps each row to at most one row.
+ *
+ * @param newColumnCount how many columns {@code function} computes, which limits the rows of a call
+ */
+public record MapOperator(RowSource input, UnaryOperator<Batch> function, int newColumnCount)
+    implements RowSource {
+  /** A computed value is assumed to take this much more than its input row. */
+  private static final long NEW_VALUE_BYTE_COUNT = 64;
+
+  public MapOperator(RowSource input, UnaryOperator<Batch> function) {
+    this(input, function, 0);
+  }
 
   @Override
   public void produceRows(Consumer<Batch> sink) {
-    input.produceRows(batch -> mapBatch(batch, sink));
+    input.produceRows(batch -> {
+      int stride =
+          newColumnCount <= 1
+              ? batch.rowCount()
+              : BatchSizes.computeMaxRowCount(
+                  newColumnCount
+                      * (NEW_VALUE_BYTE_COUNT + batch.getExpandedByteCount() / batch.rowCount()));
+      for (int start = 0; start < batch.rowCount(); start += stride) {
+        mapBatch(batch.sliceRows(start, Math.min(batch.rowCount(), start + stride)), sink);
+      }
+    });
   }
 
   @Override

@@ -16,13 +16,23 @@ public final class ConcurrentPartitioner implements AutoCloseable {
   private final RowSource input;
   private final List<KeyColumn> keys;
   private final int depth;
+  private final boolean mayDiscardRows;
   private volatile CompletableFuture<Void> completion = CompletableFuture.completedFuture(null);
   private @Nullable PartitionedRows partitions;
   private boolean isAbandoned;
+  private volatile boolean isDiscarded;
 
-  /** Reads nothing yet. {@code depth} is that of {@link PartitionedRows#createForOperator}. */
+  /**
+   * Reads nothing yet. {@code depth} is that of {@link PartitionedRows#createForOperator}. If
+   * {@code mayDiscardRows}, it stops when the spill space is half full.
+   */
   public ConcurrentPartitioner(
-      StageContext context, RowSource input, List<KeyColumn> keys, int depth) {
+      StageContext context,
+      RowSource input,
+      List<KeyColumn> keys,
+      int depth,
+      boolean mayDiscardRows) {
+    this.mayDiscardRows = mayDiscardRows;
     this.context = context;
     this.input = input;
     this.keys = keys;
@@ -38,8 +48,20 @@ public final class ConcurrentPartitioner implements AutoCloseable {
       partitions = rows;
       completion =
           context.startDriver(() -> {
-            input.produceRows(rows::addBatch);
-            context.runTask(Integer.MAX_VALUE, rows::finish);
+            try {
+              input.produceRows(batch -> {
+                if (isDiscarded) {
+                  throw new EndOfDemand();
+                }
+                rows.addBatch(batch);
+                if (mayDiscardRows && context.isDiskHalfFull()) {
+                  discardRows();
+                }
+              });
+              context.runTask(Integer.MAX_VALUE, rows::finish);
+            } catch (EndOfDemand _) {
+              rows.close();
+            }
           });
     }
   }
@@ -50,11 +72,26 @@ public final class ConcurrentPartitioner implements AutoCloseable {
     return isAbandoned;
   }
 
+  /** Stops reading at the next batch. */
+  public void discardRows() {
+    isDiscarded = true;
+  }
+
+  /** Returns whether the result of {@link #finish} lacks rows. */
+  public boolean hasDiscardedRows() {
+    return isDiscarded;
+  }
+
   /** Waits for the partitions of all rows. Only the main driver calls this. */
   public PartitionedRows finish() {
     start();
-    context.awaitDriver(completion);
+    awaitDriver();
     return Objects.requireNonNull(findPartitions());
+  }
+
+  /** Waits until the input is no longer being read. Only the main driver calls this. */
+  public void awaitDriver() {
+    context.awaitDriver(completion);
   }
 
   /** The input is unfinished only if the main driver has failed. */

@@ -3,6 +3,7 @@ package io.crosswind.server.engine.runtime;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.batch.ByteBudget;
+import io.crosswind.server.batch.SpoolFactory;
 
 /** One operator's part of its user's memory budget. Thread-safe. */
 public final class MemoryReservation implements AutoCloseable {
@@ -25,10 +26,10 @@ public final class MemoryReservation implements AutoCloseable {
   private long chargedByteCount;
   private long overheadByteCount;
 
-  MemoryReservation(ByteBudget budget, ByteBudget overheadBudget, ForcedSpills forcedSpills) {
-    this.overheadBudget = overheadBudget;
+  public MemoryReservation(SpoolFactory budgets, String user, ForcedSpills forcedSpills) {
+    budget = budgets.getOperatorBudget(user);
+    overheadBudget = budgets.getOverheadBudget(user);
     this.forcedSpills = forcedSpills;
-    this.budget = budget;
   }
 
   /**
@@ -64,6 +65,13 @@ public final class MemoryReservation implements AutoCloseable {
       chargedByteCount += byteCount;
     } else {
       throw createMemoryError(byteCount, "an operator that spills");
+    }
+  }
+
+  /** Adds memory for state that can neither spill nor move to PostgreSQL, from either budget. */
+  public synchronized void growRequired(long byteCount) {
+    if (!tryReserve(byteCount, 1)) {
+      growOverhead(byteCount);
     }
   }
 

@@ -100,7 +100,11 @@ public final class RowCollector implements AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
+  public void close() {
+    discardRows();
+  }
+
+  public synchronized void discardRows() {
     memory.close();
     batches = List.of();
     if (partitions != null) {

@@ -1,6 +1,7 @@
 package io.crosswind.server.engine.runtime;
 
 import io.crosswind.planner.error.QueryError;
+import io.crosswind.server.batch.ByteBudget;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -63,14 +64,24 @@ public final class StageContext implements TaskRunner {
         : spoolFactory.createSpool(user);
   }
 
+  /** Returns the spill space that the user occupies, divided by what is left to that user. */
+  public double computeDiskUsageRatio() {
+    ByteBudget budget = spoolFactory.getDiskBudget(user);
+    long usedByteCount = budget.getUsedByteCount();
+    return (double) usedByteCount / (double) Math.max(1, budget.getMaxByteCount() - usedByteCount);
+  }
+
+  public boolean isDiskHalfFull() {
+    return computeDiskUsageRatio() > 1;
+  }
+
   /** Returns the size from which an operator divides its work; a test lowers {@code threshold}. */
   public long scaleThreshold(long threshold) {
     return forcedSpills.scaleThreshold(threshold);
   }
 
   public MemoryReservation createReservation() {
-    return new MemoryReservation(
-        spoolFactory.getOperatorBudget(user), spoolFactory.getOverheadBudget(user), forcedSpills);
+    return new MemoryReservation(spoolFactory, user, forcedSpills);
   }
 
   /** Returns whether an operator may add state that only makes it faster. */

@@ -6,6 +6,7 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.engine.key.KeyColumn;
 import io.crosswind.server.engine.key.KeyTable;
 import io.crosswind.server.engine.key.Keys;
+import io.crosswind.server.engine.runtime.MemoryReservation;
 import java.util.Collections;
 import java.util.List;
 
@@ -16,7 +17,12 @@ public final class KeySet {
   private final List<KeyColumn> keys;
   private final KeyTable seenKeys = new KeyTable();
 
-  public KeySet(Projection projection) {
+  private final MemoryReservation memory;
+  private long reservedByteCount;
+  private boolean isFull;
+
+  public KeySet(Projection projection, MemoryReservation memory) {
+    this.memory = memory;
     keys =
         KeyColumn.listLeadingColumns(
             projection.keySetTypes().isEmpty()
@@ -26,9 +32,13 @@ public final class KeySet {
 
   public Batch selectNewRows(Batch batch) {
     int nextId = seenKeys.getKeyCount();
-    int[] ids =
-        seenKeys.findIds(
-            Keys.encodeRows(batch, keys), seenKeys.getHeapByteCount() < MAX_TABLE_BYTE_COUNT);
+    int[] ids = seenKeys.findIds(Keys.encodeRows(batch, keys), !isFull);
+    long byteCount = seenKeys.getHeapByteCount();
+    isFull =
+        isFull
+            || byteCount >= MAX_TABLE_BYTE_COUNT
+            || !memory.tryGrow(byteCount - reservedByteCount);
+    reservedByteCount = byteCount;
     int[] rows = new int[ids.length];
     int count = 0;
     for (int row = 0; row < ids.length; row++) {

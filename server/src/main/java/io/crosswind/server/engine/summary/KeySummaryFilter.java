@@ -35,9 +35,8 @@ public record KeySummaryFilter(
         TextColumn column = batch.vectors().getFirst().toText();
         for (int row = 0; row < batch.rowCount(); row++) {
           SummaryFragment fragment = SummaryFragment.readFragment(column, row);
-          memory.grow(
-              fragment.filterId() == 0 ? KeyBitmap.PAGE_BYTE_COUNT : column.getLength(row),
-              "a key summary");
+          memory.growRequired(
+              fragment.filterId() == 0 ? KeyBitmap.PAGE_BYTE_COUNT : column.getLength(row));
           if (fragment.filterId() == 0) {
             bitmap.addFragment(fragment);
             continue;

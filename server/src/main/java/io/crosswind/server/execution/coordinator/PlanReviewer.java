@@ -116,6 +116,11 @@ final class PlanReviewer {
     if (query.request().options().forceSwitches()) {
       return reviewPlan();
     }
+    // On saturated cores every query is late, and a switch only adds transfers.
+    if (services.admission().isSaturatedByLargeQueries()
+        && !replanner.getSchedule().hasRowViolation()) {
+      return Optional.empty();
+    }
     return getElapsedSeconds() < nextQueuedReviewSeconds && isOnlyQueued()
         ? Optional.empty()
         : PlanningGate.tryRunReview(

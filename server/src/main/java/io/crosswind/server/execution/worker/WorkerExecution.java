@@ -10,6 +10,7 @@ import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.engine.Engine;
+import io.crosswind.server.engine.runtime.MemoryReservation;
 import io.crosswind.server.engine.runtime.PartitionedRows;
 import io.crosswind.server.execution.stream.InboundStream;
 import io.crosswind.server.execution.stream.OutboundStream;
@@ -335,9 +336,10 @@ final class WorkerExecution {
           stream.getDeliveredSites().thenAccept(sites -> ledger.confirmSnapshots(target, sites));
       sink = batches -> stream.sendAll(batches, () -> ledger.findUnconfirmedSnapshots(target));
     }
+    String user = Objects.requireNonNull(lastAssignment).context().user();
     Thread.startVirtualThread(() -> {
-      try {
-        sink.accept(Engine.applyProjection(rows.openReader(cancellation), projection));
+      try (MemoryReservation memory = services.engine().createReservation(user)) {
+        sink.accept(Engine.applyProjection(rows.openReader(cancellation), projection, memory));
       } catch (RuntimeException | OutOfMemoryError failure) {
         if (!cancellation.isCancelled()) {
           producer.fail(failure);

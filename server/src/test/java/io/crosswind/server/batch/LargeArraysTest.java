@@ -1,0 +1,55 @@
+package io.crosswind.server.batch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.schema.VectorType;
+import io.crosswind.server.node.TestCluster;
+import java.lang.ref.Reference;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LargeArraysTest {
+  /** Runs in a JVM of its own, whose heap it fills beyond the limit for wide rows. */
+  static final class FullHeap {
+    private FullHeap() {}
+
+    public static void main(String[] arguments) {
+      List<byte[]> retainedArrays = new ArrayList<>();
+      while (retainedArrays.size() * 65_536L < 0.72 * (double) Runtime.getRuntime().maxMemory()) {
+        retainedArrays.add(new byte[65_536 - 64]);
+      }
+      var narrowRows =
+          new Batch(
+              400_000,
+              List.of(new LongVector(VectorType.INTEGER, new long[400_000], new BitSet())));
+      System.out.println(
+          BatchCodec.decodeBatch(BatchCodec.encodeBatch(narrowRows, 0)).rowCount()
+              + " narrow rows");
+      try {
+        retainedArrays.add(LargeArrays.allocateBytes(3_200_000));
+      } catch (QueryException refusal) {
+        System.out.println(refusal.getMessage());
+      }
+      Reference.reachabilityFence(retainedArrays);
+    }
+  }
+
+  @Test
+  void fullHeapRefusesAWideRowButNotABatchOfNarrowRows() {
+    var process =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx256m",
+            "-XX:+UseG1GC",
+            "-cp",
+            System.getProperty("java.class.path"),
+            FullHeap.class.getName());
+
+    assertThat(TestCluster.runProcess(process, ""))
+        .contains("400000 narrow rows", "no memory for a row of 3200000 bytes");
+  }
+}
