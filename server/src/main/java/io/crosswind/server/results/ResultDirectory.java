@@ -145,7 +145,7 @@ final class ResultDirectory {
    */
   void renewUnconfirmedResults(Predicate<String> isQueryFinished, Duration margin)
       throws IOException {
-    for (String name : unconfirmedNames) {
+    for (String name : List.copyOf(unconfirmedNames)) {
       if (findAge(name)
           .filter(age -> age.isPositive() && age.compareTo(MIN_RENEWED_AGE) < 0)
           .isPresent()) {

@@ -343,7 +343,11 @@ class LogRecoveryTest {
 
   private void createBackups(String... nodes) throws IOException {
     for (String node : nodes) {
-      replaceDirectory(directory.resolve(node, "query-log"), directory.resolve(node + ".backup"));
+      // A running voter may rename a temporary file between the listing and the copy.
+      waitUntil(() -> {
+        replaceDirectory(directory.resolve(node, "query-log"), directory.resolve(node + ".backup"));
+        return true;
+      });
     }
   }
 
