@@ -5,8 +5,7 @@ her view.
 
 **Cause.** Dependencies were any tokens `public . name`.
 
-**Fix.** They are read from `pg_depend` when the view is saved. Views that 0.2.0 saved still use the tokens.
-An unqualified `DROP VIEW` or replacement also no longer affects a saved view that the search path or a
+**Fix.** They are read from `pg_depend` when the view is saved. An unqualified `DROP VIEW` or replacement also no longer affects a saved view that the search path or a
 temporary table hides.
 
 **Test.** `SessionEquivalenceTest#matchesPostgres`.

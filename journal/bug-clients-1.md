@@ -11,7 +11,7 @@ on tables with the recorded columns, alters those to the current columns, and ha
 all in a savepoint that is rolled back. Projections of the recorded columns were rejected: they lose primary
 keys and a whole row's new columns.
 
-A view that 0.2.0 saved has no record of its inputs, and is protected only once it is replaced.
+bug-clients-30.md covers the views that 0.2.0 saved.
 
 **Test.** `SessionEquivalenceTest#matchesPostgres`,
 `SessionEquivalenceTest#viewFollowsMovedColumnUnlessItHasAliasList`.

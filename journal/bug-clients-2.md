@@ -24,4 +24,4 @@ starts again when one is not free.
 
 **Cost.** Until the commit, each statement creates the changed views and their dependents again (not
 measured). Their whole rows have
-the type `record`, and a constant of their row type is refused. Where PostgreSQL makes the second writer wait, the second commit fails.
+the type `record`; see bug-clients-33.md. Where PostgreSQL makes the second writer wait, the second commit fails.

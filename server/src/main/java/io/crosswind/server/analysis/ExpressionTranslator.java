@@ -147,13 +147,9 @@ final class ExpressionTranslator {
       case "ROWEXPR" ->
           RowValues.createRow(
               translateAll(node.getNodes("args"), scope),
-              node.getStrings("colnames"),
+              node.getStrings(node.hasField("rowfields") ? "rowfields" : "colnames"),
               readType(node, "row_typeid", "", ""));
-      case "FIELDSELECT" ->
-          translator.rows.selectField(
-              translateArgument(node, scope),
-              node.getInt("fieldnum"),
-              readType(node, "resulttype", "resulttypmod", "resultcollid"));
+      case "FIELDSELECT" -> new FromTranslator(translator, scope).translateField(node);
       case "SQLVALUEFUNCTION" -> translateValueFunction(node);
       case "XMLEXPR" -> new XmlTranslator(translator, scope).translateExpression(node);
       case "JSONCONSTRUCTOREXPR", "JSONVALUEEXPR", "JSONISPREDICATE", "JSONEXPR" ->

@@ -112,11 +112,32 @@ record FromTranslator(TreeTranslator translator, Scope scope) {
         IntStream.rangeClosed(1, names.size())
             .mapToObj(each -> translateAttribute(index, each))
             .toList();
-    Scalar row = RowValues.createRow(fields, names, type);
+    Scalar row =
+        RowValues.createRow(
+            fields, node.hasField("rowfields") ? node.getStrings("rowfields") : names, type);
     Variable marker = scope.rowMarkers.get(index);
     return marker == null
         ? row
         : new Case(List.of(marker), List.of(row, new Constant(null, type)), type);
+  }
+
+  /**
+   * Translates a {@code FIELDSELECT}. A record that replaces a session's row type has {@code
+   * rowtypes}.
+   */
+  Scalar translateField(TreeNode node) {
+    TreeNode argument = node.getNode("arg");
+    Scalar row = translator.expressions.translate(argument, scope);
+    ValueType type =
+        translator.expressions.readType(node, "resulttype", "resulttypmod", "resultcollid");
+    if (!argument.hasField("rowtypes")) {
+      return translator.rows.selectField(row, node.getInt("fieldnum"), type);
+    }
+    List<Scalar> fields =
+        translator.readTypes(argument, "rowtypes", "rowtypmods", "rowcollations").stream()
+            .<Scalar>map(fieldType -> new Constant(null, fieldType))
+            .toList();
+    return RowValues.selectByPosition(row, fields, node.getInt("fieldnum"), type);
   }
 
   private Scalar translateAttribute(int index, int number) {

@@ -255,6 +255,16 @@ public final class LocalDatabase implements AutoCloseable {
                     })));
   }
 
+  /** Returns the current inputs of an installed view; empty if the view is unavailable. */
+  public Optional<List<ViewDefinition.Input>> findViewInputs(String name) {
+    return readSchema(current ->
+        Optional.ofNullable(current.schema.views().get(ViewEditor.qualifyName(name)))
+            .map(_ ->
+                current.server.analysisPool.useConnection(
+                    new CancellationToken(),
+                    connection -> createViewEditor(connection).readInputs(name))));
+  }
+
   /** Starts a transaction that has the views of {@code context}. The pool rolls it back. */
   private SchemaOverlay beginOverlay(
       Instance current, PostgresConnection connection, QueryContext context) {

@@ -41,7 +41,8 @@ final class LocalServer implements AutoCloseable {
   private static final int LOCK_TIMEOUT_MILLIS = 50;
   private static final String CANCEL_BLOCKERS_SQL =
       "SELECT pg_cancel_backend(pid) FROM pg_stat_activity"
-          + " WHERE pid = ANY (pg_blocking_pids($1)) AND usename = $2";
+          + " WHERE pid = ANY (pg_blocking_pids($1)) AND usename = $2"
+          + " AND wait_event_type IS DISTINCT FROM 'Lock'";
   private static final int LOOKUP_SLOT_COUNT = 8;
   private static final int READER_SLOT_COUNT = 32;
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();

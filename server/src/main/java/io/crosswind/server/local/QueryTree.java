@@ -14,8 +14,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,7 +35,12 @@ record QueryTree(String nodeText, Set<Constant> clockLiterals) {
   private static final String CLOCK_SQL =
       "SELECT " + ClockLiterals.SELECT_LIST + ", " + SystemCatalog.CANONICAL_OUTPUT_CALLS;
   private static final Pattern TYPE_FIELD =
-      Pattern.compile(" :\\w*[tT]ype(?:id|s)? (?:\\d+|\\(o[ \\d]*\\))");
+      Pattern.compile(" :\\w*[tT]ype(?:id|s)? (?:(\\d+)|\\(o[ \\d]*\\))");
+  private static final Pattern OID = Pattern.compile("\\d+");
+  private static final Pattern JOIN_ALIAS =
+      Pattern.compile(
+          " :eref \\{ALIAS :aliasname ((?:\\\\.|\\S)++) (?:\\\\.|[^}])*+\\} :rtekind 2 ",
+          Pattern.DOTALL);
   private static final Pattern TARGET_ENTRY =
       Pattern.compile(" :relid (\\d+) (?::inh \\w+ )?:relkind \\w :rellockmode 3 ");
   private static final Pattern OPERATOR_FIELD = Pattern.compile(" :opnos? (\\d+|\\([^)]*\\))");
@@ -151,21 +159,58 @@ record QueryTree(String nodeText, Set<Constant> clockLiterals) {
         .count();
   }
 
-  /** Returns a tree in which each type among the keys of {@code replacementOids} is replaced. */
-  QueryTree replaceTypes(Map<Long, Long> replacementOids) {
-    String text = nodeText;
-    for (Map.Entry<Long, Long> type : replacementOids.entrySet()) {
-      if (text.contains(" " + type.getKey())) {
-        text =
-            TYPE_FIELD
-                .matcher(text)
-                .replaceAll(field ->
-                    field
-                        .group()
-                        .replaceAll("\\b" + type.getKey() + "\\b", type.getValue().toString()));
-      }
+  /**
+   * Returns a tree in which each type among the keys of {@code replacementOids} is replaced. A node
+   * of that type, other than a constant, gains the fields that {@code addedFields} has for it.
+   */
+  QueryTree replaceTypes(Map<Long, Long> replacementOids, LongFunction<String> addedFields) {
+    if (replacementOids.keySet().stream().noneMatch(oid -> nodeText.contains(" " + oid))) {
+      return this;
     }
+    String text =
+        TYPE_FIELD
+            .matcher(nodeText)
+            .replaceAll(field -> {
+              String replaced =
+                  OID.matcher(field.group())
+                      .replaceAll(oid ->
+                          Objects.toString(
+                              replacementOids.get(Long.valueOf(oid.group())), oid.group()));
+              boolean gainsFields =
+                  field.group(1) != null
+                      && !replaced.equals(field.group())
+                      && !replaced.startsWith(" :consttype ");
+              return Matcher.quoteReplacement(
+                  gainsFields
+                      ? replaced + addedFields.apply(Long.parseLong(field.group(1)))
+                      : replaced);
+            });
     return new QueryTree(text, clockLiterals);
+  }
+
+  boolean hasNonNullConstant(long typeOid) {
+    return Pattern.compile(" :consttype " + typeOid + " [^{}]* :constisnull false ")
+        .matcher(nodeText)
+        .find();
+  }
+
+  /**
+   * An array's assignment cast would be printed as an explicit one, which truncates its elements.
+   */
+  QueryTree removeImplicitArrayModifiers() {
+    return new QueryTree(
+        nodeText.replaceAll(
+            " :resulttypmod \\d+( :resultcollid \\d+ :coerceformat 2 )", " :resulttypmod -1$1"),
+        clockLiterals);
+  }
+
+  /** Returns the aliases of the parenthesized joins. */
+  Set<String> listJoinAliases() {
+    return JOIN_ALIAS
+        .matcher(nodeText)
+        .results()
+        .map(alias -> alias.group(1).replaceAll("(?s)\\\\(.)", "$1"))
+        .collect(Collectors.toSet());
   }
 
   /** Returns the table that an INSERT writes, which is the one with a RowExclusiveLock. */

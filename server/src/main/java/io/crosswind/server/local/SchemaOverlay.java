@@ -19,7 +19,6 @@ import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.query.ViewDefinition;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -46,6 +45,10 @@ final class SchemaOverlay {
   private static final String OIDS_SQL =
       "SELECT typrelid, oid, typarray FROM pg_type WHERE oid = (SELECT reltype FROM pg_class WHERE oid = to_regclass($1))";
 
+  private static final String FIELDS_SQL =
+      "SELECT attname, atttypid, attcollation FROM pg_attribute JOIN pg_type t ON attrelid = typrelid"
+          + " WHERE t.oid = $1 AND attnum > 0 ORDER BY attnum";
+
   private final QueryAnalyzer analyzer;
   private final ViewEditor editor;
   private final LogicalSchema schema;
@@ -57,6 +60,8 @@ final class SchemaOverlay {
 
   /** Stages cannot name the row types of this transaction, so those become {@code record}. */
   private final Map<Long, Long> replacementTypeOids = new HashMap<>();
+
+  private final Map<Long, String> rowTypeFields = new HashMap<>();
 
   private record CreatedView(ViewDefinition definition, String adaptedSql) {}
 
@@ -250,8 +255,7 @@ final class SchemaOverlay {
     ParsedStatement statement =
         analyzer.parseStatement(
             editor.connection(), sql, declaredTypeOids, settings, schema, isInsert);
-    if (!Collections.disjoint(
-        statement.tree().listValues("consttype"), replacementTypeOids.keySet())) {
+    if (replacementTypeOids.keySet().stream().anyMatch(statement.tree()::hasNonNullConstant)) {
       throw new QueryException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "a constant cannot have the row type of a temporary table or an uncommitted view");
@@ -277,7 +281,25 @@ final class SchemaOverlay {
         sql,
         statement.parameterTypeOids(),
         statement.fields().stream().map(this::replaceRowType).toList(),
-        statement.tree().replaceTypes(replacementTypeOids));
+        (isInsert ? statement.tree().removeImplicitArrayModifiers() : statement.tree())
+            .replaceTypes(
+                replacementTypeOids,
+                oid -> rowTypeFields.computeIfAbsent(oid, this::describeRowType)));
+  }
+
+  /** Returns the fields of a tree node that tell the translator what {@code record} cannot. */
+  private String describeRowType(long typeOid) {
+    var names = new StringJoiner(" ", " :rowfields (", ")");
+    var types = new StringJoiner(" ", " :rowtypes (o ", ")");
+    var modifiers = new StringJoiner(" ", " :rowtypmods (i ", ")");
+    var collations = new StringJoiner(" ", " :rowcollations (o ", ")");
+    for (CommandResult.Row column : editor.queryCatalog(FIELDS_SQL, Long.toString(typeOid))) {
+      names.add('"' + column.getString(0).replaceAll("[\\s(){}\\\\]", "\\\\$0") + '"');
+      types.add(replacementTypeOids.getOrDefault(column.getLong(1), column.getLong(1)).toString());
+      modifiers.add("-1");
+      collations.add(column.getString(2));
+    }
+    return names.toString() + types + modifiers + collations;
   }
 
   /**

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -106,11 +107,7 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
     List<String> expectedNames = listResolvedNames(sql, settings);
     createOrReplaceView(name, columns, sql, settings);
     String quotedName = SqlText.quoteTableName(qualifyName(name));
-    List<ViewDefinition.Input> inputs =
-        queryCatalog(INPUTS_SQL, quotedName, LocalServer.SCHEMA_ROLE).stream()
-            .map(row -> new TableName(row.getString(0), row.getString(1)))
-            .map(input -> new ViewDefinition.Input(input, listNames(readColumns(input))))
-            .toList();
+    List<ViewDefinition.Input> inputs = readInputs(name);
     String deparsedSql = deparseView(quotedName);
     connection.execute("SAVEPOINT comparison");
     try {
@@ -171,12 +168,28 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
       return view.sql();
     }
     statements.add("CREATE TEMPORARY VIEW crosswind_adapted AS " + view.sql());
-    statements.addAll(alterations);
+
     connection.execute("SAVEPOINT adaptation");
     executeDdl(defaultSettings, statements);
+    if (hasWholeRowOfJoin(view.sql())) {
+      throw new QueryException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "it reads the whole row of a join, and the columns of its tables have changed; replace the view");
+    }
+    executeDdl(defaultSettings, alterations);
     String sql = deparseView("pg_temp.crosswind_adapted");
     connection.execute("ROLLBACK TO adaptation");
     return sql;
+  }
+
+  /** Returns the relations that the view {@code name} depends on, with their current columns. */
+  List<ViewDefinition.Input> readInputs(String name) {
+    return queryCatalog(
+            INPUTS_SQL, SqlText.quoteTableName(qualifyName(name)), LocalServer.SCHEMA_ROLE)
+        .stream()
+        .map(row -> new TableName(row.getString(0), row.getString(1)))
+        .map(input -> new ViewDefinition.Input(input, listNames(readColumns(input))))
+        .toList();
   }
 
   List<CommandResult.Row> queryCatalog(String sql, String... parameters) {
@@ -237,6 +250,20 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
             tokens.get(index).matches("(")
                 && isName.test(tokens.get(index - 1))
                 && (tokens.get(index - 2).matches(")") || isName.test(tokens.get(index - 2))));
+  }
+
+  /** Such a row keeps its original columns in PostgreSQL, but is deparsed as {@code alias.*}. */
+  private boolean hasWholeRowOfJoin(String sql) {
+    Set<String> aliases =
+        QueryTree.analyzeStatement(
+                connection, sql, List.of(), LocalSettings.toParameters(defaultSettings))
+            .listJoinAliases();
+    List<SqlToken> tokens = SqlLexer.tokenizeSql(sql);
+    return IntStream.range(2, tokens.size())
+        .anyMatch(index ->
+            tokens.get(index).matches("*")
+                && tokens.get(index - 1).matches(".")
+                && aliases.contains(tokens.get(index - 2).value()));
   }
 
   private List<String> listResolvedNames(String sql, SessionSettings settings) {

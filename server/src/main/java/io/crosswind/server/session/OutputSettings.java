@@ -55,10 +55,23 @@ public final class OutputSettings {
   }
 
   private static boolean mayPrintValue(Scalar node) {
+    boolean readsParameter =
+        Scalars.listRoutines(node).stream()
+            .anyMatch(routine ->
+                routine.implementation().matches("current_setting|pg_catalog.pg_settings"));
+    if (readsParameter
+        || Scalars.listOperands(node).stream()
+            .map(operand -> operand.type().name())
+            .noneMatch(
+                DATE_TYPE
+                    .asPredicate()
+                    .or(FLOAT_TYPE.asPredicate())
+                    .or(name -> name.startsWith("record")))) {
+      return readsParameter;
+    }
     return Scalars.listRoutines(node).stream()
         .anyMatch(routine ->
             routine.implementation().equals(Routine.TEXT_CAST)
-                || routine.implementation().equals("pg_catalog.pg_settings")
                 || (routine.volatility() != Volatility.IMMUTABLE
                     && TEXT_TYPE.matcher(node.type().name()).find()));
   }

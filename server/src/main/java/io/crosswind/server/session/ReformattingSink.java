@@ -1,5 +1,8 @@
 package io.crosswind.server.session;
 
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
@@ -8,6 +11,7 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.ColumnVector;
 import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.batch.TextColumnBuilder;
+import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.ResultColumn;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,11 +21,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Prints the rows of {@code portal}, which runs under its own settings, under {@code settings}. */
 record ReformattingSink(
-    RowSink delegate, Portal portal, SessionSettings settings, LocalEvaluator evaluator)
+    RowSink delegate,
+    Portal portal,
+    AnalyzedQuery query,
+    SessionSettings settings,
+    LocalEvaluator evaluator)
     implements RowSink {
   private static final Pattern SETTING_DEPENDENT_TYPE =
       Pattern.compile(
-          "^(date|timestamp|ts(tz)?(multi)?range|interval|bytea|reg|record|real|double|point|line|lseg|box|path|polygon|circle)|\\.");
+          "^(date|timestamp|ts(tz)?(multi)?range|interval|bytea|reg|real|double|point|line|lseg|box|path|polygon|circle)|\\.");
   private static final Pattern ZONED_TYPE = Pattern.compile("with time zone|^tstz");
 
   @Override
@@ -35,7 +43,7 @@ record ReformattingSink(
     List<ColumnVector> vectors = new ArrayList<>(rows.vectors());
     for (int index = 0; index < vectors.size(); index++) {
       ResultColumn column = portal.getColumns().get(index);
-      if (!portal.isBinary(index) && SETTING_DEPENDENT_TYPE.matcher(column.type().name()).find()) {
+      if (!portal.isBinary(index) && dependsOnSettings(column.type())) {
         vectors.set(index, reformatColumn(column, vectors.get(index).toText()));
       }
     }
@@ -45,6 +53,20 @@ record ReformattingSink(
   @Override
   public void finishRows() {
     delegate.finishRows();
+  }
+
+  private boolean dependsOnSettings(ValueType type) {
+    return type.name().startsWith("record")
+        ? Relations.containsScalar(query.relation(), ReformattingSink::mayBuildDependentRecord)
+        : SETTING_DEPENDENT_TYPE.matcher(type.name()).find();
+  }
+
+  /** The fields of a function's record are not among its operands. */
+  private static boolean mayBuildDependentRecord(Scalar node) {
+    return node.type().name().startsWith("record")
+        && (!Scalars.listRoutines(node).isEmpty()
+            || Scalars.listOperands(node).stream()
+                .anyMatch(field -> SETTING_DEPENDENT_TYPE.matcher(field.type().name()).find()));
   }
 
   private TextColumn reformatColumn(ResultColumn column, TextColumn values) {

@@ -276,10 +276,14 @@ public final class Session implements AutoCloseable {
     Statement statement = portal.getStatement();
     transaction.requireNotFailed(statement);
     SessionSettings settings = getParameters().toSettings();
+    AnalyzedQuery query =
+        (statement instanceof Statement.Fetch fetch ? objects.getPortal(fetch.cursor()) : portal)
+            .prepared.query();
     RowSink sink =
-        settings.toStageParameters().equals(portal.getSettings().toStageParameters())
+        query == null
+                || settings.toStageParameters().equals(portal.getSettings().toStageParameters())
             ? clientSink
-            : new ReformattingSink(clientSink, portal, settings, dispatcher.getEvaluator());
+            : new ReformattingSink(clientSink, portal, query, settings, dispatcher.getEvaluator());
     Optional<String> commandTag =
         switch (statement) {
           case Statement.Select _ -> executeSelect(portal, maxRowCount, isFinalRead, sink);

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,9 @@ record TableEditor(
     SessionParameters parameters,
     CancellationToken cancellation) {
   static final int MAX_BYTE_COUNT = 32 << 20;
+  private static final Pattern CHECK_CONSTRAINT =
+      Pattern.compile(
+          "ALTER TABLE %1$s ADD CONSTRAINT %1$s CHECK ".formatted("(?:\"[^\"]*+\"|[^\" ])++"));
 
   /** What a statement may do. */
   enum Effect {
@@ -211,14 +215,18 @@ record TableEditor(
               table.rows(),
               ") AS stored"));
     }
-    schema.constraintStatements().forEach(sql -> commands.add(Command.of(sql)));
+    // A stored row need not pass its CHECK constraints at another time or under other settings.
+    schema
+        .constraintStatements()
+        .forEach(sql ->
+            commands.add(
+                Command.of(
+                    table.rows().byteCount() > 0 && CHECK_CONSTRAINT.matcher(sql).lookingAt()
+                        ? sql + " NOT VALID"
+                        : sql)));
     table.sequenceStatements().forEach(sql -> commands.add(Command.of(sql)));
     SessionSettings settings = parameters.toSettings();
     Map<String, String> values = LocalSettings.toParameters(settings);
-    values.put(
-        "search_path",
-        TemporaryTables.SCHEMA
-            + (settings.searchPath().isBlank() ? "" : ", " + settings.searchPath()));
 
     values.put("application_name", parameters.values().getOrDefault("application_name", ""));
     commands.add(LocalSettings.createCommand(values));

@@ -61,6 +61,7 @@ public final class ViewCatalog {
   private final LocalDatabase database;
   private final ViewStore store;
   private final AccessControl accessControl;
+  private final ViewMigration migration;
   private @Nullable Catalog catalog;
   private volatile long installedVersion;
   private volatile Barriers barriers = new Barriers(Set.of(), Map.of());
@@ -77,6 +78,7 @@ public final class ViewCatalog {
     this.database = database;
     this.store = store;
     this.accessControl = accessControl;
+    migration = new ViewMigration(database, store, this::selectSavedViews);
     store.addListener(this::installViews);
     database.setGrants(name -> {
       Optional<User> user = accessControl.findUser(name);
@@ -122,14 +124,25 @@ public final class ViewCatalog {
     }
     Map<String, SavedView> pendingViews = new LinkedHashMap<>();
     ViewSnapshot snapshot = store.getSnapshot();
-    snapshot.views().stream()
-        .filter(view -> !isConfigured(view.name()))
-        .forEach(view -> pendingViews.put(view.name(), view));
+    List<SavedView> savedViews =
+        snapshot.views().stream().filter(view -> !isConfigured(view.name())).toList();
+    savedViews.forEach(view -> pendingViews.put(view.name(), migration.addInputs(view)));
     List.copyOf(pendingViews.keySet())
         .forEach(name -> addAfterInputs(name, pendingViews, definitions));
     database.installCatalog(catalog, definitions);
     barriers = new Barriers(grants, barrierDefinitions);
     installedVersion = snapshot.version();
+    migration.recordInputs(savedViews);
+  }
+
+  /** Returns the names of the saved views among {@code inputs}. */
+  List<String> selectSavedViews(List<ViewDefinition.Input> inputs) {
+    return inputs.stream()
+        .map(ViewDefinition.Input::name)
+        .filter(input -> input.schema().equals(SCHEMA))
+        .map(TableName::name)
+        .filter(name -> !isConfigured(name))
+        .toList();
   }
 
   long getInstalledVersion() {
@@ -138,6 +151,8 @@ public final class ViewCatalog {
 
   /** Installs every change that was committed before this call. Throws 57P03 without a quorum. */
   ViewSnapshot installLatestViews() {
+    // Otherwise a client's change could conflict with the migration.
+    migration.saveInputs();
     ViewSnapshot snapshot = store.readLatestSnapshot();
     if (snapshot.version() != installedVersion) {
       installViews();

@@ -119,13 +119,7 @@ record ViewWriter(
     }
     String owner = previous == null ? ownerKey : previous.owner();
     ViewDefinition definition = requests.defineView(client, create, portal, cancellation);
-    List<String> inputNames =
-        definition.inputs().stream()
-            .map(ViewDefinition.Input::name)
-            .filter(input -> input.schema().equals(ViewCatalog.SCHEMA))
-            .map(TableName::name)
-            .filter(input -> !views.isConfigured(input))
-            .toList();
+    List<String> inputNames = views.selectSavedViews(definition.inputs());
     PendingViews changed = pending.withExpectedView(name, previous);
     for (String input : inputNames) {
       changed = changed.withExpectedView(input, current.get(input));

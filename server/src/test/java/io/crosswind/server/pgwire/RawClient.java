@@ -15,10 +15,14 @@ import java.util.stream.Collectors;
 
 /** Sends protocol messages, and renders the responses so that two servers can be compared. */
 final class RawClient implements AutoCloseable {
+  /** The ParameterStatus with which a node detects a disconnect. */
+  private static final String PROBE_BODY = "server_encoding\0UTF8\0";
+
   private final Socket socket;
   private final DataInputStream input;
   private final MessageWriter output;
   private final List<String> notices = new ArrayList<>();
+  private boolean isLoggedIn;
 
   RawClient(int port) throws IOException {
     socket = new Socket(InetAddress.getLoopbackAddress(), port);
@@ -99,10 +103,11 @@ final class RawClient implements AutoCloseable {
       String body = new String(input.readNBytes(input.readInt() - 4), StandardCharsets.ISO_8859_1);
       if (type == 'N' && body.contains("query_id=")) {
         notices.add(getField(body, 'M'));
-      } else if (type != 'S' || !body.startsWith("server_encoding")) {
+      } else if (!(isLoggedIn && type == 'S' && body.equals(PROBE_BODY))) {
         responses.add((char) type + " " + renderBody((char) type, body));
       }
       if (type == 'Z') {
+        isLoggedIn = true;
         break;
       }
     }

@@ -2,6 +2,7 @@ package io.crosswind.server.session;
 
 import static io.crosswind.server.node.TestCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosswind.planner.schema.Catalog;
@@ -19,6 +20,8 @@ import javax.management.ObjectName;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.util.PGobject;
 
 /** Checks what sessions retain while they stay connected. */
 class LongSessionTest {
@@ -90,15 +93,46 @@ class LongSessionTest {
             connection.prepareStatement("SELECT count(*) FROM crm.tickets WHERE state = ?")) {
       select.setString(1, "open");
       assertThat(TestCluster.readRows(select.executeQuery())).containsExactly("1");
-      long backendId = Long.parseLong(queryRows(connection, "SELECT pg_backend_pid()").getFirst());
-      ProcessHandle server =
-          ProcessHandle.of(backendId).flatMap(ProcessHandle::parent).orElseThrow();
 
-      ProcessHandle.of(backendId).orElseThrow().destroyForcibly();
-      server.onExit().join();
+      killPrivatePostgres(connection);
 
       assertThat(TestCluster.readRows(select.executeQuery())).containsExactly("1");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the driver declares the OID that the type had before the restart",
+      withExceptions = SQLException.class)
+  void acceptsTypeOidThatDriverCachedBeforeRestart() throws SQLException {
+    cluster
+        .getSource()
+        .executeScript(
+            "crm", "CREATE TYPE color AS ENUM ('red'); CREATE TABLE paints AS SELECT 'red'::color");
+    try (Connection connection = cluster.connect(0, "ana");
+        var select =
+            connection.prepareStatement("SELECT count(*) FROM crm.paints WHERE color = ?")) {
+      var color = new PGobject();
+      color.setType(queryRows(connection, "SELECT pg_typeof(color) FROM crm.paints").getFirst());
+      color.setValue("red");
+      select.setObject(1, color);
+      assertThatCode(select::executeQuery).doesNotThrowAnyException();
+
+      killPrivatePostgres(connection);
+
+      assertThat(TestCluster.readRows(select.executeQuery())).containsExactly("1");
+    }
+  }
+
+  /** The server exits when a backend crashes. */
+  private static void killPrivatePostgres(Connection connection) throws SQLException {
+    ProcessHandle backend =
+        ProcessHandle.of(
+                Long.parseLong(queryRows(connection, "SELECT pg_backend_pid()").getFirst()))
+            .orElseThrow();
+    ProcessHandle server = backend.parent().orElseThrow();
+    backend.destroyForcibly();
+    server.onExit().join();
   }
 
   private static long countLiveCatalogs() throws JMException {

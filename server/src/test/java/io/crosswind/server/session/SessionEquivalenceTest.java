@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /**
@@ -177,6 +178,55 @@ class SessionEquivalenceTest {
 
       int framingByteCount = 47;
       assertThat(output.getCount()).isEqualTo(72_000_000 + framingByteCount);
+    }
+  }
+
+  @Test
+  void viewNeverAddsColumnToWholeRowOfJoin() throws SQLException {
+    executeAtSource("CREATE TABLE joined AS SELECT 1 AS id");
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(
+          node,
+          "CREATE VIEW complete AS SELECT count(*) FROM (crm.joined JOIN (SELECT 1 AS id) s USING (id)) j WHERE j IS NOT NULL");
+      assertThat(describeOutcome(node, "TABLE complete")).isEqualTo("[1]");
+
+      executeAtSource("ALTER TABLE joined ADD note text");
+
+      assertThat(describeOutcome(node, "TABLE complete")).contains("replace the view");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a saved view binds an enum label by its name",
+      withExceptions = AssertionError.class)
+  void viewFollowsRenamedEnumLabel() throws SQLException {
+    executeAtSource("CREATE TYPE phase AS ENUM ('new'); CREATE TABLE tasks AS SELECT 'new'::phase");
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(
+          node, "CREATE VIEW new_tasks AS SELECT count(*) FROM crm.tasks WHERE phase = 'new'");
+
+      executeAtSource(
+          "ALTER TYPE phase RENAME VALUE 'new' TO 'confirmed'; ALTER TYPE phase ADD VALUE 'new'");
+
+      assertThat(describeOutcome(node, "TABLE new_tasks")).isEqualTo("[1]");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the view is unavailable until it is replaced",
+      withExceptions = AssertionError.class)
+  void viewKeepsWholeRowOfJoinAfterAddedColumn() throws SQLException {
+    executeAtSource("CREATE TABLE widened AS SELECT 1 AS id");
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(
+          node,
+          "CREATE VIEW join_rows AS SELECT j::text FROM (crm.widened JOIN (SELECT 1 AS id) s USING (id)) j");
+
+      executeAtSource("ALTER TABLE widened ADD note text");
+
+      assertThat(describeOutcome(node, "TABLE join_rows")).isEqualTo("[(1)]");
     }
   }
 

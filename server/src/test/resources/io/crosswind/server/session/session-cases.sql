@@ -252,3 +252,39 @@ ROLLBACK TO s23456789012345678901234567890123456789012345678901234567890123_seco
 CREATE TEMP TABLE t AS SELECT 1 AS a
 ALTER TABLE IF EXISTS t ADD b int
 TABLE t
+
+-- An assignment does not truncate the elements of an array.
+CREATE TEMP TABLE t (codes varchar(2)[], flags bit(3)[])
+INSERT INTO t SELECT array_agg(name) FROM staff -- 22001
+INSERT INTO t (flags) SELECT ARRAY[B'1'] -- 22026
+INSERT INTO t SELECT array_agg(name ORDER BY id)::varchar(2)[], ARRAY[B'101'] FROM staff
+TABLE t
+
+-- A write does not check the stored rows again.
+SET TimeZone = 'Asia/Tokyo'
+CREATE TEMP TABLE t (placed timestamptz PRIMARY KEY CHECK (placed::date = '2026-01-02'))
+INSERT INTO t VALUES ('2026-01-02 01:00')
+INSERT INTO t VALUES ('2026-01-02 02:00')
+ALTER TABLE t ADD note text
+UPDATE t SET note = current_schema
+SELECT DISTINCT note FROM t
+
+-- The rows of temporary tables and uncommitted views keep their field names.
+BEGIN
+CREATE TEMP TABLE t AS SELECT id, name::varchar(9) AS "a (b" FROM staff
+CREATE VIEW people AS SELECT id, name FROM staff
+CREATE VIEW nested AS SELECT p FROM people p
+SELECT to_json(ROW(1, 'a')::people), to_json(ROW(1, 'a')::t)
+SELECT to_json(p) FROM people p (x, y) ORDER BY x
+SELECT (p).name FROM nested ORDER BY 1
+SELECT to_json(CASE WHEN id = 1 THEN t END), (lag(t) OVER (ORDER BY id))."a (b" FROM t ORDER BY id
+
+-- Output settings do not matter for values that they do not affect.
+BEGIN
+DECLARE batch CURSOR FOR SELECT ROW(id, name) FROM customers ORDER BY id
+SET TimeZone = 'Asia/Tokyo'
+FETCH batch
+SET extra_float_digits = -3
+CREATE TEMP TABLE t AS SELECT id::text, id / 3::float8 AS third FROM customers WHERE id = 1
+SET extra_float_digits = 1
+TABLE t
