@@ -8,7 +8,8 @@ padding. (c) A `tsvector` from a WIN1252 source had its lexemes in another order
 **Cause.** Values travel as their output text. That of `seg` is rounded, and the other two depend on the encoding's bytes.
 
 **Fix.** (b) and (c): expressions over these types run only at UTF-8 sources, and the private PostgreSQL parses and prints such result
-columns if any source has another encoding. Domains and composites of them are not covered.
+columns if
+the query reads a source of another encoding. The same goes for user-defined types, which may contain them.
 
 (a) is open. `seg` has no binary format. A text built from `seg_lower` and `seg_upper` was tried in PostgreSQL 15: it keeps the bounds but
 changes the digit counts that the value also stores, and so its output.

@@ -389,6 +389,10 @@ final class Portability {
       }
     } else if (implementation.equals(Routine.TEXT_CAST) || isToString) {
       addTextForm(source);
+      // Such a value may contain one whose text depends on the encoding.
+      if (Types.isUserDefined(source) || sourceElement.equals(Types.RECORD)) {
+        requirements.add(Feature.UTF8);
+      }
     } else if (hasTimeZone(source) != hasTimeZone(target)
         || target.name().startsWith("time(")
         || target.name().startsWith("time ")) {

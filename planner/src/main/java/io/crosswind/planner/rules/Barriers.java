@@ -1,11 +1,15 @@
 package io.crosswind.planner.rules;
 
+import io.crosswind.planner.algebra.AggregateCall;
 import io.crosswind.planner.algebra.FallibleVariables;
 import io.crosswind.planner.algebra.Leakproofness;
 import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.Limit;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Comparator;
+import io.crosswind.planner.algebra.Scalar.Comparison;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.schema.TableName;
@@ -31,6 +35,37 @@ public final class Barriers {
         && Scalars.listVariables(conjunct).stream()
             .allMatch(each -> outerVariables.contains(each) || barrier.columns().contains(each))
         && !Conditions.readsAny(conjunct, FallibleVariables.listVariables(barrier));
+  }
+
+  /**
+   * Moves a top-N or an aggregate of extremes into the barrier below it, where an index can serve
+   * it, if it only compares columns in a leakproof way.
+   */
+  static Relation pushComparisons(Relation operator) {
+    List<Scalar> keys =
+        switch (operator) {
+          case Limit limit when Relations.findRowGoal(limit).isPresent() ->
+              List.copyOf(Relations.listKeyVariables(limit));
+          case Aggregate aggregate
+              when Relations.listKeyVariables(aggregate).isEmpty()
+                  && aggregate.calls().stream().allMatch(Barriers::isExtremum) ->
+              Relations.listScalars(aggregate);
+          default -> List.of();
+        };
+    return !keys.isEmpty()
+            && Relations.listInputs(operator).getFirst() instanceof Limit barrier
+            && barrier.isBarrier()
+            && barrier.order().isEmpty()
+            && keys.stream()
+                .allMatch(key ->
+                    key instanceof Variable
+                        && canPass(new Comparison(Comparator.LESS, key, key), barrier, Set.of()))
+        ? Limit.createBarrier(Relations.withInputs(operator, List.of(barrier.input())))
+        : operator;
+  }
+
+  private static boolean isExtremum(AggregateCall call) {
+    return call.routine().schema() == null && Set.of("min", "max").contains(call.routine().name());
   }
 
   /** Returns the tables whose missing rows could make a barrier yield rows that it now does not. */

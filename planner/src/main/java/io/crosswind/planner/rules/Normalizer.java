@@ -88,6 +88,9 @@ public final class Normalizer {
     simplifyOperators();
     applyRule(new ColumnPruner()::pruneColumns);
     simplifyOperators();
+    if (isEnabled(Rewrite.TOP_N_PUSHDOWN) && hasOperator(Relations::isBarrier)) {
+      applyRule(each -> Relations.rewrite(each, Barriers::pushComparisons));
+    }
     if (isEnabled(Rewrite.TOP_N_PUSHDOWN) && hasOperator(Window.class::isInstance)) {
       applyRule(WindowLimits::limitWindows);
     }

@@ -2,6 +2,7 @@ package io.crosswind.planner.rules;
 
 import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Variable;
@@ -10,6 +11,7 @@ import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.schema.Catalog;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Has the private PostgreSQL print the result columns whose text from a stage may not be their
@@ -23,12 +25,13 @@ final class OutputFunctions {
   private OutputFunctions() {}
 
   static Relation formatResult(Relation query, Catalog catalog, VariableAllocator allocator) {
+    boolean readsOtherEncoding = readsOtherEncoding(query, catalog);
     Predicate<Variable> needsFormatting =
         column ->
             Types.isXml(column.type())
-                || (Types.dependsOnEncoding(column.type())
-                    && catalog.sources().values().stream()
-                        .anyMatch(source -> !source.encoding().equals("UTF8")));
+                || (readsOtherEncoding
+                    && (Types.dependsOnEncoding(column.type())
+                        || Types.isUserDefined(column.type())));
     if (query.columns().stream().noneMatch(needsFormatting)) {
       return query;
     }
@@ -41,6 +44,14 @@ final class OutputFunctions {
                     needsFormatting.test(column) ? formatColumn(column) : column))
             .toList(),
         false);
+  }
+
+  private static boolean readsOtherEncoding(Relation query, Catalog catalog) {
+    return Relations.listScans(query).stream()
+        .flatMap(scan -> Stream.ofNullable(catalog.tables().get(scan.table())))
+        .flatMap(table -> table.partitions().stream())
+        .flatMap(partition -> Stream.ofNullable(catalog.sources().get(partition.table().source())))
+        .anyMatch(source -> !source.encoding().equals("UTF8"));
   }
 
   private static Scalar formatColumn(Variable column) {

@@ -134,19 +134,18 @@ final class GroupingTranslator {
         .isPresent()) {
       addComputedKey(Scalars.createCast(column, Types.TEXT));
     }
-    // array_agg refuses empty and NULL arrays, so an array is wrapped in a record.
+    // array_agg refuses empty and NULL arrays, so an array, which a domain may hide, is wrapped in
+    // a record.
+    boolean mayBeArray =
+        Types.isArray(type) || translator.catalog.getProperties(type).baseType() != null;
     Scalar element =
-        Types.isArray(type)
-            ? RowValues.createRow(List.of(column), List.of(), Types.RECORD)
-            : column;
+        mayBeArray ? RowValues.createRow(List.of(column), List.of(), Types.RECORD) : column;
     Variable values = translator.allocator.createVariable(Types.arrayOf(element.type()));
     scope.aggregateCalls.add(
         AggregateCall.of(values, Routine.ofFunction("array_agg", "anynonarray"), element));
     Scalar first =
         new TemplateBuilder("(").addOperand(values).addText(")[1]").build(element.type());
-    return Types.isArray(type)
-        ? RowValues.selectByPosition(first, List.of(column), 1, type)
-        : first;
+    return mayBeArray ? RowValues.selectByPosition(first, List.of(column), 1, type) : first;
   }
 
   Relation createAggregate() {

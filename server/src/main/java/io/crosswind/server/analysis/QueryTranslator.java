@@ -20,6 +20,7 @@ import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.SortKey;
 import io.crosswind.planner.algebra.Volatility;
 import io.crosswind.planner.algebra.WindowCall;
+import io.crosswind.planner.algebra.WindowFrame;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -34,6 +35,7 @@ import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Translates one {@code QUERY}, clause by clause in the order of evaluation. */
 final class QueryTranslator {
@@ -76,7 +78,6 @@ final class QueryTranslator {
                   : new FromTranslator(translator, scope)
                       .translateJoinTree(query.getNode("jointree"));
           translateTargets();
-          preserveCorrelation();
           addWindows();
           return addOrderAndLimit();
         });
@@ -91,6 +92,7 @@ final class QueryTranslator {
           key != null ? key : translator.expressions.translate(target.getNode("expr"), scope));
     }
     Scalar having = translator.expressions.translateOptional(query.findNode("havingQual"), scope);
+    preserveCorrelation(having);
     if (!query.isTrue("hasAggs")
         && having == null
         && !query.hasField("groupClause")
@@ -109,16 +111,30 @@ final class QueryTranslator {
    * always true, and that no rule moves, keeps the query correlated whatever becomes of its other
    * expressions.
    */
-  private void preserveCorrelation() {
-    if (values.stream().noneMatch(Scalars::isVolatile)
-        && !(relation instanceof Values && Relations.isVolatile(relation))) {
+  private void preserveCorrelation(@Nullable Scalar having) {
+    Relation rows = Relations.extend(relation, scope.aggregateInputs);
+    var aggregate = new Aggregate(rows, List.of(), List.of(), scope.aggregateCalls);
+    var window =
+        new Window(
+            aggregate,
+            List.of(),
+            List.of(),
+            WindowFrame.DEFAULT,
+            scope.windowCalls.values().stream().flatMap(List::stream).toList());
+    List<Scalar> expressions = new ArrayList<>(values);
+    Stream.ofNullable(having).forEach(expressions::add);
+    Stream.of(relation, rows, aggregate, window)
+        .map(Relations::listScalars)
+        .forEach(expressions::addAll);
+
+    if (expressions.stream().noneMatch(Scalars::isVolatile)) {
       return;
     }
     Set<Variable> outerVariables = Relations.listFreeVariables(relation);
-    values.forEach(value -> Scalars.collectVariables(value, outerVariables));
-    relation.columns().forEach(outerVariables::remove);
-    Iterables.concat(scope.windowCalls.values())
-        .forEach(call -> outerVariables.remove(call.variable()));
+    expressions.forEach(each -> Scalars.collectVariables(each, outerVariables));
+    Relations.visit(
+        window,
+        operator -> Relations.listDefinedVariables(operator).forEach(outerVariables::remove));
     relation =
         Relations.filter(
             relation,
@@ -141,12 +157,15 @@ final class QueryTranslator {
         query.getNodes("windowClause").stream()
             .filter(clause -> scope.windowCalls.containsKey(clause.getInt("winref")))
             .toList();
-    computeTargets(
-        clauses.stream()
-            .flatMap(clause -> Stream.of("partitionClause", "orderClause").map(clause::getNodes))
-            .flatMap(List::stream)
-            .map(this::findTargetIndex)
-            .toList());
+    List<Assignment> computedKeys =
+        computeTargets(
+            clauses.stream()
+                .flatMap(
+                    clause -> Stream.of("partitionClause", "orderClause").map(clause::getNodes))
+                .flatMap(List::stream)
+                .map(this::findTargetIndex)
+                .toList());
+    reuseKeys(computedKeys, !clauses.isEmpty() && hasUsedWindowCall());
     Map<List<List<?>>, Window> windows = new LinkedHashMap<>();
     Map<List<TreeNode>, List<SortKey>> orders = new HashMap<>();
     for (TreeNode clause : clauses) {
@@ -200,7 +219,7 @@ final class QueryTranslator {
     if (!expandsLate) {
       earlyIndexes.addAll(setIndexes);
     }
-    computeTargets(earlyIndexes);
+    reuseKeys(computeTargets(earlyIndexes), !sortIndexes.isEmpty());
     if (query.isTrue("hasDistinctOn")) {
       List<SortKey> order = translateOrder(query.getNodes("sortClause"));
       relation = new DistinctOn(relation, listKeys(distinctClauses), order);
@@ -237,9 +256,9 @@ final class QueryTranslator {
   }
 
   /** Makes the targets at {@code indexes} columns of {@link #relation}, in one projection. */
-  private void computeTargets(Collection<Integer> indexes) {
+  private List<Assignment> computeTargets(Collection<Integer> indexes) {
     if (indexes.isEmpty()) {
-      return;
+      return List.of();
     }
     Set<Scalar> columns = new HashSet<>(relation.columns());
     List<Assignment> additions = new ArrayList<>();
@@ -251,12 +270,35 @@ final class QueryTranslator {
       }
     }
     relation = Relations.extend(relation, additions);
-    // PostgreSQL reads a computed target wherever a later expression repeats it.
-    for (Assignment addition : additions) {
-      if (Scalars.isVolatile(addition.value()) || Scalars.returnsSet(addition.value())) {
-        mapOutputs(value -> replaceValue(value, addition));
+    return additions;
+  }
+
+  /**
+   * Like PostgreSQL, reads a computed key wherever a later expression repeats it.
+   *
+   * @param hasLaterProjection whether PostgreSQL computes the other volatile targets after {@code
+   *     keys}
+   */
+  private void reuseKeys(List<Assignment> keys, boolean hasLaterProjection) {
+    for (Assignment key : keys) {
+      if (Scalars.returnsSet(key.value())
+          || (hasLaterProjection && Scalars.isVolatile(key.value()))) {
+        mapOutputs(value -> replaceValue(value, key));
       }
     }
+  }
+
+  /** PostgreSQL removes the windows of a subquery if nothing reads their results. */
+  private boolean hasUsedWindowCall() {
+    Set<Variable> used = new HashSet<>();
+    for (int index = 0; index < targets.size(); index++) {
+      if (targets.get(index).getInt("ressortgroupref") != 0 || !scope.isOutputUnused(index + 1)) {
+        Scalars.collectVariables(values.get(index), used);
+      }
+    }
+    return scope.windowCalls.values().stream()
+        .flatMap(List::stream)
+        .anyMatch(call -> used.contains(call.variable()));
   }
 
   private static Scalar replaceValue(Scalar scalar, Assignment assignment) {

@@ -53,6 +53,8 @@ SELECT c.id, v.g FROM (SELECT * FROM {C} WHERE {FEW}) c {JOIN} {VIEW} ON v.id = 
 SELECT c.g, sum({PROBE}) FROM (SELECT * FROM {C} WHERE {FEW}) c JOIN {VIEW} ON v.id = c.[id|k] GROUP BY 1;
 SELECT count(*), count(c.id) FROM {VIEW} {JOIN} {C} c ON c.id = {PROBE};
 SELECT {PROBE}, count(*) FROM {VIEW} GROUP BY 1;
+SELECT id, {PROBE} FROM {VIEW} ORDER BY id[| DESC] LIMIT 3[| OFFSET 2];
+SELECT id, {PROBE} FROM (SELECT [min|max](id) AS id FROM {VIEW}) v;
 SELECT v.id FROM {VIEW}[| JOIN {C} c USING (id)] ORDER BY {PROBE}, 1 LIMIT 3;
 SELECT count(x) FROM {VIEW} LEFT JOIN generate_series(1, {PROBE}) x ON true;
 SELECT max(x) FROM {C} c LEFT JOIN (SELECT id, coalesce({PROBE}, 0) AS x FROM {VIEW}) s USING (id);

@@ -16,3 +16,13 @@ SELECT codes FROM encoding_codes;
 SELECT codes::text FROM encoding_codes;
 SELECT unnest(codes) FROM encoding_codes;
 SELECT codes[1] FROM encoding_codes;
+
+-- at win1252
+CREATE DOMAIN encoding_lexemes AS tsvector;
+CREATE TYPE encoding_document AS (id int, words tsvector);
+CREATE TABLE encoding_documents AS SELECT words::encoding_lexemes AS lexemes, ROW(id, words)::encoding_document AS document FROM encoding_words;
+
+-- The same holds inside a domain and a composite type.
+SELECT lexemes, document FROM encoding_documents;
+SELECT lexemes::text, document::text FROM encoding_documents;
+SELECT (document).words::text, ROW(lexemes)::text FROM encoding_documents;

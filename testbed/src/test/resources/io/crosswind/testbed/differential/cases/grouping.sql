@@ -52,3 +52,12 @@ SELECT id, weight, count(*) FROM grouping_accounts WHERE id IN (1, 700) GROUP BY
 
 -- Partial aggregates must fit in a select list.
 SELECT 'SELECT ' || string_agg(format('stddev(id + %s)', i), ', ') || ' FROM grouping_accounts' FROM generate_series(1, 560) i \gexec
+
+-- at a
+CREATE DOMAIN grouping_tag_list AS text[];
+CREATE TABLE grouping_parcels (id int PRIMARY KEY, tags grouping_tag_list);
+INSERT INTO grouping_parcels VALUES (1, '{cold,fragile}'), (2, '{}'), (3, NULL);
+
+-- A column that the grouped key determines may be a domain over an array.
+SELECT p.id, tags, count(*) FROM grouping_parcels p JOIN other USING (id) GROUP BY p.id;
+SELECT p.id FROM grouping_parcels p GROUP BY id HAVING cardinality(tags) > count(*);
