@@ -6,7 +6,9 @@ import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.query.NamedRelation;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,11 +26,16 @@ final class ReaderRoles {
 
   private final LocalServer server;
 
-  /** By the OIDs of the relations, so the grants of a role never change. */
+  /** By the OIDs of the relations, so the grants of a leased role never change. */
   private final Map<Set<Long>, String> rolesByRelations = new HashMap<>();
 
   private final Set<Lease> leases = new HashSet<>();
-  private long createdRoleCount;
+
+  /**
+   * Roles without grants. They are reused, because a backend may miss a concurrent change of
+   * memberships.
+   */
+  private final Deque<String> freeRoles = new ArrayDeque<>();
 
   /** Keeps {@code role} and its grants until it is closed. */
   final class Lease implements AutoCloseable {
@@ -69,7 +76,7 @@ final class ReaderRoles {
 
   /**
    * Prepares a schema change. Waits briefly for the running statements, which would miss a table
-   * between its drop and its creation, and drops the roles that none uses.
+   * between its drop and its creation, and frees the roles that none uses.
    */
   void clearRoles() {
     List<Lease> openLeases;
@@ -81,27 +88,31 @@ final class ReaderRoles {
           Uninterruptibles.awaitUninterruptibly(
               lease.release, MAX_LEASE_WAIT.minusNanos(System.nanoTime() - lease.startNanos));
     }
-    dropUnusedRoles();
+    freeUnusedRoles();
   }
 
-  private synchronized void dropUnusedRoles() {
+  private synchronized void freeUnusedRoles() {
     Set<String> roles = new HashSet<>(rolesByRelations.values());
     leases.forEach(lease -> roles.remove(lease.role));
     rolesByRelations.values().removeAll(roles);
-    roles.forEach(
-        role -> server.executeScriptAsOwner("DROP OWNED BY %1$s; DROP ROLE %1$s".formatted(role)));
+    roles.forEach(role -> server.executeAsOwner("DROP OWNED BY " + role));
+    freeRoles.addAll(roles);
   }
 
   private String createRole(Collection<TableName> relations) {
-    String role = LocalServer.READER_LOGIN + "_" + createdRoleCount++;
-    var script =
-        new StringBuilder("CREATE ROLE %s ROLE %s;".formatted(role, LocalServer.READER_LOGIN));
+    if (freeRoles.isEmpty()) {
+      String newRole = LocalServer.READER_LOGIN + "_" + rolesByRelations.size();
+      server.executeAsOwner("CREATE ROLE %s ROLE %s".formatted(newRole, LocalServer.READER_LOGIN));
+      freeRoles.add(newRole);
+    }
+    String role = freeRoles.getFirst();
+    var script = new StringBuilder();
     for (TableName name : relations) {
       // information_schema hides the constraints of a table from a role that has only SELECT.
       script.append(
           "GRANT SELECT, REFERENCES ON %s TO %s;".formatted(SqlText.quoteTableName(name), role));
     }
     server.executeScriptAsOwner(script.toString());
-    return role;
+    return freeRoles.removeFirst();
   }
 }
