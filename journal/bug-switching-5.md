@@ -11,6 +11,9 @@ two underestimated first runs spend the node's whole hedge budget. A statement w
 estimate plus 10 s, however poorly it is known. If both servers stall for longer, the query still waits for the first: it hedges
 only once.
 
+Two ordinary lost hedges could still spend the budget's 2 s, and a refused hedge was never tried again. It now is, and a query that
+has run for twice its work plus 10 s may overdraw the budget by 10 s. The debt is repaid at the same 1% (`HedgeBudgetTest`).
+
 **Test.** `ServerMoveTest.lateHedgeOfStalledStatementLosesOnlyAfterTenSeconds` and
 `hedgesUncertainStatementThatYieldsNothingForLong`. `hedgeWinsByFinishingAndLosesByBeingLateToo` asserted the early loss, and now
 does so for an original that yields rows.

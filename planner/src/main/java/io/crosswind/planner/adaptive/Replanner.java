@@ -60,7 +60,7 @@ public final class Replanner {
   /**
    * Returns the switch to make at this safe point, if any.
    *
-   * @param hedgeStarter starts a hedge, and returns false if it may not; it is called at most once
+   * @param hedgeStarter starts a hedge, and returns false if it may not; it succeeds at most once
    */
   public Optional<PlanSwitch> reviewPlan(
       Plan plan,
@@ -137,8 +137,8 @@ public final class Replanner {
             .max(comparingDouble(Comparison::computeSurplusSeconds));
     if (mayHedge && best.filter(Comparison::repaysLostWork).isEmpty()) {
       Optional<Hedge> hedge = Hedge.findHedge(plan, remainder, moves, progress, costModel, reason);
-      mayHedge = hedge.isEmpty();
       if (hedge.filter(hedgeStarter).isPresent()) {
+        mayHedge = false;
         return Optional.empty();
       }
     }

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *     ServerEnvironment#extensionSchemas}
  * @param hasOmittedConstraint whether it is a domain with a constraint that {@code definition}
  *     lacks, so that a cast to it cannot be evaluated
- * @param castTypes the string types, and {@code json}, with which a source has its own cast in
- *     place of the automatic one that a node would use
+ * @param casts those with string types and to {@code json}, each of which a source defines in place
+ *     of the automatic one that a node would use
  */
 public record UserType(
     String name,
@@ -29,7 +29,10 @@ public record UserType(
     List<String> labels,
     @Nullable String extension,
     boolean hasOmittedConstraint,
-    Set<String> castTypes) {
+    Set<Cast> casts) {
+
+  /** A cast to {@code otherType} if {@code isOutput}, and otherwise from it. */
+  public record Cast(String otherType, boolean isOutput) {}
 
   /** Creates a type that is replaced, never altered, when its definition changes. */
   public UserType(String name, String definition, Map<String, String> sourceNames) {

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -64,17 +65,20 @@ final class Locales {
 
   /**
    * Returns the most common locale as {@code postgres.locale} names it, or null if every source has
-   * it.
+   * it or no name denotes it.
    */
   static @Nullable String findMajorityName(Collection<SourceSchema> schemas) {
     DatabaseLocale locale = chooseLocale(null, schemas);
     if (schemas.stream().allMatch(schema -> hasLocale(schema, locale))) {
       return null;
     }
-    if (locale.builtinLocale() != null) {
-      return locale.builtinLocale();
-    }
-    return locale.icuLocale() == null ? locale.collate() : locale.icuLocale().replace('_', '-');
+    String name =
+        Objects.requireNonNullElse(
+            locale.builtinLocale(),
+            locale.icuLocale() == null ? locale.collate() : locale.icuLocale().replace('_', '-'));
+    return normalizeLocale(chooseLocale(name, schemas)).equals(normalizeLocale(locale))
+        ? name
+        : null;
   }
 
   static String describeLocale(DatabaseLocale locale) {

@@ -116,7 +116,9 @@ final class PartitionMerger {
     return StoredPartition.create(
         stored,
         partition.columns(),
-        check.map(PartitionCheck::expressionTypes).orElse(Map.of()),
+        check
+            .map(PartitionCheck::expressionTypes)
+            .orElseGet(() -> state.mapEarlierTypes(declaration)),
         guard,
         types.getSourceTypes(source));
   }

@@ -28,6 +28,7 @@ import java.util.stream.Gatherers;
 /** Connects to configured servers directly, without a cluster. */
 record SourceInspections(SourceDriver driver, ClusterConfig config) {
   private static final int MAX_CONCURRENT_SERVER_COUNT = 32;
+  private static final String UNREADABLE = "unreadable";
 
   /**
    * Larger tables are sampled by their first rows in key order, if every source has the same order.
@@ -64,7 +65,7 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
     SourceSchema schema = reader.importSchema(config.planner().trustsStatistics());
     TableBindings bindings =
         TableBindings.EMPTY.bindTables(
-            Lists.transform(schema.tables(), SourceTable::name), Set.of(), 0, null);
+            Lists.transform(schema.tables(), SourceTable::name), Set.of(), 0, null, Map.of());
     List<PartitionCheck> checks = new ArrayList<>();
     PartitionDeclaration.mapDeclarations(config, server, schema, bindings)
         .forEach((declaration, table) ->
@@ -76,8 +77,8 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
 
   /**
    * Returns, for each of {@code groups} whose tables can be compared, the number of distinct
-   * nonempty contents among them; an empty or unreadable table counts as distinct from all others.
-   * Large tables are sampled unless {@code readsAllRows}.
+   * nonempty contents among them; an empty table counts as distinct from all others. Large tables
+   * are sampled, and views omitted, unless {@code readsAllRows}.
    */
   Map<String, Integer> countDistinctContents(
       Map<String, List<SourceTable>> groups, boolean readsAllRows) {
@@ -89,9 +90,9 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
                     && tables.stream()
                         .allMatch(table ->
                             table.traits().isDeterministic()
-                                && (isSmall(tables)
-                                    || (!table.traits().isView()
-                                        && (readsAllRows || hasSampleKey(table))))));
+                                && (table.traits().isView()
+                                    ? readsAllRows && isSmall(tables)
+                                    : readsAllRows || isSmall(tables) || hasSampleKey(table))));
     Map<String, Set<String>> hashes = new ConcurrentHashMap<>();
     Map<String, List<Map.Entry<String, SourceTable>>> work =
         comparable.entrySet().stream()
@@ -118,6 +119,7 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
                   }
                   return true;
                 }));
+    hashes.values().removeIf(found -> found.contains(UNREADABLE));
     return Maps.transformValues(hashes, Set::size);
   }
 
@@ -163,11 +165,11 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
                   .toList(),
               readsAllRows ? List.of() : table.primaryKey().stream().map(toStoredSql).toList());
     } catch (QueryException failure) {
-      // Such as an unpopulated materialized view, or a view that fails.
-      if (!failure.getError().sqlState().matches("55000|(2[12]|42|P0).*")) {
+      // Such as an unpopulated materialized view, or a view that fails or is slow.
+      if (!failure.getError().sqlState().matches("55000|57014|(2[12]|42|P0).*")) {
         throw failure;
       }
-      return Optional.empty();
+      return Optional.of(UNREADABLE);
     }
   }
 }

@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public final class SourceProbe {
   private static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
   /** Equal requests are sent at most this often, and the queries in between share the next. */
@@ -56,6 +58,7 @@ public final class SourceProbe {
   private final Membership membership;
   private final Exchange exchange;
   private final SourceGateway gateway;
+  private final Map<Request, Long> readStartNanos = new ConcurrentHashMap<>();
   private final SharedReads<Request, List<Long>> hashReads;
   private final Map<Request, CompletableFuture<Response>> unsentRequests =
       new ConcurrentHashMap<>();
@@ -66,9 +69,7 @@ public final class SourceProbe {
     this.membership = membership;
     this.exchange = exchange;
     this.gateway = gateway;
-    hashReads =
-        new SharedReads<>(
-            request -> gateway.readDefinitionHashes(request.server(), request.tables()));
+    hashReads = new SharedReads<>(this::readHashes);
     exchange.registerCallHandler(Request.class, (_, request) -> serveRequest(request));
   }
 
@@ -111,8 +112,8 @@ public final class SourceProbe {
   }
 
   /**
-   * Blocks. Returns whether any server of {@code source} answers its gateway, or the successor of a
-   * failed one.
+   * Blocks. Returns whether any server of {@code source} is current and answers its gateway, or the
+   * successor of a failed one.
    */
   public boolean isReachable(String source) {
     ClusterConfig config = gateway.getConfig();
@@ -156,11 +157,18 @@ public final class SourceProbe {
     try {
       SourceIdentity.checkIdentity(
           config, request.source(), request.identity(), membership.getLocalNode());
-      List<Long> hashes = new CancellationToken().await(hashReads.requestRead(request));
+      List<Long> hashes = awaitHashes(request);
       SourceIdentity.checkIdentity(
           gateway.getConfig(), request.source(), request.identity(), membership.getLocalNode());
+      boolean isLagging =
+          request.tables().isEmpty()
+              && gateway.listOwnedServers().stream()
+                  .anyMatch(server ->
+                      server.server().equals(request.server())
+                          && server.replicaLagSeconds() * 1e3
+                              > (double) config.limits().maxReplicaLagMs());
       return new Response(
-          true,
+          !isLagging,
           hashes.equals(Lists.transform(request.tables(), TableVersion::definitionHash))
               ? null
               : QueryError.of(
@@ -177,5 +185,36 @@ public final class SourceProbe {
       }
       return new Response(false, null);
     }
+  }
+
+  private List<Long> readHashes(Request request) {
+    readStartNanos.put(request, System.nanoTime());
+    try {
+      return gateway.readDefinitionHashes(request.server(), request.tables());
+    } finally {
+      readStartNanos.remove(request);
+    }
+  }
+
+  /**
+   * A read of a silent server ends only with its socket's timeout, which queries must not await.
+   */
+  private List<Long> awaitHashes(Request request) {
+    CompletableFuture<List<Long>> hashes = hashReads.requestRead(request);
+    while (!hashes
+        .handle((_, _) -> true)
+        .completeOnTimeout(false, RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+        .join()) {
+      long nowNanos = System.nanoTime();
+      if (nowNanos - readStartNanos.getOrDefault(request, nowNanos) > SILENCE_TIMEOUT.toNanos()
+          && gateway.listOwnedServers().stream()
+              .noneMatch(
+                  server -> server.server().equals(request.server()) && server.isReachable())) {
+        throw new QueryException(
+            SqlState.CONNECTION_FAILURE,
+            "server \"%s\" does not answer".formatted(request.server()));
+      }
+    }
+    return new CancellationToken().await(hashes);
   }
 }

@@ -4,8 +4,10 @@ import com.google.common.collect.Maps;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.source.SourceSchema;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -77,5 +79,25 @@ public record SourceState(
   /** Returns what the source has said about the current definition of the declared table. */
   Optional<PartitionCheck> findCheck(PartitionDeclaration declaration) {
     return checks.stream().filter(check -> check.declaration().equals(declaration)).findFirst();
+  }
+
+  /**
+   * Returns, by logical column, the types that checks of other definitions gave the same
+   * expressions.
+   */
+  Map<String, ValueType> mapEarlierTypes(PartitionDeclaration declaration) {
+    Map<String, ValueType> types = new HashMap<>();
+    for (PartitionCheck check : checks) {
+      if (check.declaration().table().equals(declaration.table())) {
+        types.putAll(
+            Maps.filterKeys(
+                check.expressionTypes(),
+                column ->
+                    Objects.equals(
+                        check.declaration().expressions().get(column),
+                        declaration.expressions().get(column))));
+      }
+    }
+    return types;
   }
 }

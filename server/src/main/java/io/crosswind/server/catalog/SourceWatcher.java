@@ -289,8 +289,18 @@ final class SourceWatcher implements AutoCloseable {
         Optional.ofNullable(known.get(declaration))
             .filter(check -> check.error() == null)
             .or(() -> checkDeclaration(declaration, table, currentConfig.postgres().timeZone()))
-            .ifPresentOrElse(updated::add, () -> digest = null));
-    checks = List.copyOf(updated);
+            .ifPresentOrElse(
+                updated::add,
+                () -> {
+                  digest = null;
+                  // Earlier checks still supply the types of the table's expressions.
+                  checks.stream()
+                      .filter(check ->
+                          check.declaration().table().equals(declaration.table())
+                              && !declarations.containsKey(check.declaration()))
+                      .forEach(updated::add);
+                }));
+    checks = updated.stream().distinct().toList();
   }
 
   /** A table that is locked or has changed again is checked by the next poll. */
@@ -317,7 +327,10 @@ final class SourceWatcher implements AutoCloseable {
               Lists.transform(current.tables(), SourceTable::name),
               configuredNames,
               System.currentTimeMillis(),
-              schemaAddress);
+              schemaAddress,
+              current.tableOids().stream()
+                  .collect(
+                      Collectors.toMap(SourceSchema.TableOid::name, SourceSchema.TableOid::oid)));
     }
     return bindings;
   }

@@ -82,7 +82,7 @@ final class StateStore {
       return Optional.of(
           SourceState.create(
               null,
-              TableBindings.EMPTY.bindTables(tables, Set.of(), 0, null),
+              TableBindings.EMPTY.bindTables(tables, Set.of(), 0, null, Map.of()),
               List.of(),
               null,
               List.of()));

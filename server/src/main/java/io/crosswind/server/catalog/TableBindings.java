@@ -7,6 +7,7 @@ import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.source.SourceSchema;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -24,9 +25,10 @@ public record TableBindings(Map<String, Binding> bindings) {
 
   /**
    * {@code boundMillis} is wall-clock time, and decides only between nodes that disagree. {@code
-   * address} is the database in which the table was last seen, or null if that is unknown.
+   * address} is the database in which the table was last seen, or null if that is unknown, and
+   * {@code oid} its OID there, or 0.
    */
-  public record Binding(TableName table, long boundMillis, @Nullable String address) {}
+  public record Binding(TableName table, long boundMillis, @Nullable String address, long oid) {}
 
   /**
    * Gives an alias to each table that has none: its own name if that is free and the table is in
@@ -38,7 +40,8 @@ public record TableBindings(Map<String, Binding> bindings) {
       List<TableName> tables,
       Set<String> configuredNames,
       long nowMillis,
-      @Nullable String address) {
+      @Nullable String address,
+      Map<TableName, Long> oids) {
     Map<String, Long> nameCounts =
         tables.stream().collect(Collectors.groupingBy(TableName::name, Collectors.counting()));
     Map<String, Binding> updated = new TreeMap<>(bindings);
@@ -53,13 +56,21 @@ public record TableBindings(Map<String, Binding> bindings) {
         .removeIf(entry ->
             !existing.contains(entry.getValue().table())
                 && hasMoved(
-                    entry.getValue(), tables, configuredNames.contains(entry.getKey()), address));
+                    entry.getValue(),
+                    tables,
+                    configuredNames.contains(entry.getKey()),
+                    address,
+                    oids));
     updated.replaceAll((_, binding) ->
         existing.contains(binding.table())
-            ? new Binding(binding.table(), binding.boundMillis(), address)
+            ? new Binding(
+                binding.table(),
+                binding.boundMillis(),
+                address == null ? binding.address() : address,
+                oids.getOrDefault(binding.table(), binding.oid()))
             : binding);
     for (TableName table : tables) {
-      var binding = new Binding(table, nowMillis, address);
+      var binding = new Binding(table, nowMillis, address, oids.getOrDefault(table, 0L));
       if (table.schema().equals("public") || nameCounts.getOrDefault(table.name(), 0L) == 1) {
         updated.putIfAbsent(table.name(), binding);
       }
@@ -73,17 +84,25 @@ public record TableBindings(Map<String, Binding> bindings) {
 
   /**
    * Returns whether the only table with a missing table's name is new, and replaces it: in another
-   * database, or in schema {@code public} unless a configured table uses the name.
+   * database, or as the same table in schema {@code public}, unless a configured table uses the
+   * name.
    */
   private boolean hasMoved(
-      Binding missing, List<TableName> tables, boolean isConfigured, @Nullable String address) {
+      Binding missing,
+      List<TableName> tables,
+      boolean isConfigured,
+      @Nullable String address,
+      Map<TableName, Long> oids) {
     List<TableName> candidates =
         tables.stream().filter(table -> table.name().equals(missing.table().name())).toList();
     boolean isRepointed =
         missing.address() != null && address != null && !missing.address().equals(address);
     return candidates.size() == 1
         && bindings.values().stream().map(Binding::table).noneMatch(candidates::contains)
-        && (isRepointed || (!isConfigured && candidates.getFirst().schema().equals("public")));
+        && (isRepointed
+            || (!isConfigured
+                && Objects.equals(oids.get(candidates.getFirst()), missing.oid())
+                && candidates.getFirst().schema().equals("public")));
   }
 
   /** Returns the union, with the earlier binding of each alias that both have. */

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -206,11 +205,11 @@ final class TypeMerger {
                         labels,
                         null,
                         type.hasOmittedConstraint(),
-                        new TreeSet<>()));
+                        new LinkedHashSet<>()));
         if (merged.definition().equals(definition)
             && merged.hasOmittedConstraint() == type.hasOmittedConstraint()
             && !logicalNames.containsValue(name)) {
-          merged.castTypes().addAll(type.castTypes());
+          merged.casts().addAll(type.casts());
           if (isIdentical) {
             merged.sourceNames().put(source, type.name());
           } else {

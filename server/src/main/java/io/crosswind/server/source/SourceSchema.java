@@ -5,6 +5,7 @@ import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.ServerEnvironment;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.UserType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,11 +31,16 @@ public record SourceSchema(
     ServerEnvironment environment,
     boolean hasStandardMoney,
     List<TableName> childTables,
-    List<TableName> lockedViews) {
+    List<TableName> lockedViews,
+    List<TableOid> tableOids) {
 
-  /** A stored schema may lack {@code lockedViews}. */
+  /** A table's OID, which stays when it moves to another schema. */
+  public record TableOid(TableName name, long oid) {}
+
+  /** A stored schema may lack the last two components. */
   public SourceSchema {
     lockedViews = Objects.requireNonNullElse(lockedViews, List.of());
+    tableOids = Objects.requireNonNullElse(tableOids, List.of());
   }
 
   /** An {@code OPAQUE} type is a base type, or a range with its own functions. */
@@ -58,7 +64,7 @@ public record SourceSchema(
    * @param extension the extension that the type belongs to
    * @param hasJsonCast whether {@code to_json} calls a cast instead of quoting the value's text
    * @param localeConstraints those of {@code constraints} that depend on the encoding or locale
-   * @param castTypes see {@link io.crosswind.planner.schema.UserType#castTypes}
+   * @param casts see {@link UserType#casts}
    */
   public record Type(
       String name,
@@ -71,11 +77,11 @@ public record SourceSchema(
       @Nullable String extension,
       boolean hasJsonCast,
       List<String> localeConstraints,
-      List<String> castTypes) {
+      List<UserType.Cast> casts) {
     /** A stored type may lack the last two components. */
     public Type {
       localeConstraints = Objects.requireNonNullElse(localeConstraints, List.of());
-      castTypes = Objects.requireNonNullElse(castTypes, List.of());
+      casts = Objects.requireNonNullElse(casts, List.of());
     }
 
     private Type omitLocaleConstraints() {
@@ -92,7 +98,7 @@ public record SourceSchema(
               extension,
               hasJsonCast,
               List.of(),
-              castTypes);
+              casts);
     }
   }
 
@@ -115,7 +121,8 @@ public record SourceSchema(
         environment,
         hasStandardMoney,
         childTables,
-        lockedViews);
+        lockedViews,
+        tableOids);
   }
 
   /** Takes the definition of each locked view from {@code previous}, if the view is unchanged. */
@@ -146,7 +153,8 @@ public record SourceSchema(
         environment,
         hasStandardMoney,
         childTables,
-        missingViews);
+        missingViews,
+        tableOids);
   }
 
   /**
@@ -164,7 +172,8 @@ public record SourceSchema(
         environment,
         hasStandardMoney,
         childTables,
-        lockedViews);
+        lockedViews,
+        tableOids);
   }
 
   public Optional<SourceTable> findTable(TableName name) {

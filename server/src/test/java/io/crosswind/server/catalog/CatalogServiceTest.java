@@ -25,8 +25,11 @@ import io.crosswind.server.source.FakeMembership;
 import io.crosswind.server.source.SourceGateway;
 import io.crosswind.server.source.postgresql.PostgresDriver;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -281,6 +284,36 @@ class CatalogServiceTest {
     startNode(config, "n0");
     assertThat(isReachable.get()).isTrue();
     assertThat(probe.isReachable("b")).isFalse();
+  }
+
+  @Test
+  void replicaOfUnknownLagDoesNotMakeItsSourceReachable() throws Exception {
+    String url = "'postgresql://reader@127.0.0.1:%d/a'";
+    ClusterConfig config =
+        TestConfigs.createConfig(
+            directory,
+            1,
+            "sources: [{name: a, region: r0, url: %s, replicas: [{name: r, region: r0, url: %s}]}]\n"
+                .formatted(
+                    url.formatted(TestConfigs.findFreePort()), url.formatted(server.getPort())));
+    assertThat(startNode(config, "n0").getSourceProbe().isReachable("a")).isFalse();
+  }
+
+  @Test
+  void probeOfASilentServerEndsBeforeItsConnectionAttempt() throws Exception {
+    try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      ClusterConfig config =
+          TestConfigs.createConfig(
+              directory,
+              1,
+              "sources: [{name: a, region: r0, url: 'postgresql://reader@127.0.0.1:%d/a'}]\n"
+                  .formatted(silent.getLocalPort()));
+      SourceProbe probe = startNode(config, "n0").getSourceProbe();
+      long startNanos = System.nanoTime();
+      assertThat(probe.isReachable("a")).isFalse();
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isLessThan(Duration.ofSeconds(8));
+    }
   }
 
   @Test

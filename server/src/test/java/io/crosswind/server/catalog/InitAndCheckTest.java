@@ -167,6 +167,33 @@ class InitAndCheckTest {
   }
 
   @Test
+  void initWritesNoLocaleThatDiffersFromTheMostCommonOne() {
+    server.executeScript(
+        "postgres", "CREATE DATABASE mixed TEMPLATE template0 LC_COLLATE 'C' LC_CTYPE 'C.UTF-8'");
+    server.executeScript("postgres", "CREATE DATABASE plain TEMPLATE template0 LOCALE 'C'");
+    String url = "postgresql://reader@127.0.0.1:%d/".formatted(server.getPort());
+    runCommand(directory, "init", url + "mixed", url + "plain");
+    assertThat(ConfigLoader.loadConfig(directory.resolve("crosswind.yaml")).postgres().locale())
+        .isNull();
+  }
+
+  @Test
+  void neitherCommandWaitsForASlowView() {
+    for (String name : List.of("north", "south")) {
+      server.executeScript("postgres", "CREATE DATABASE " + name);
+      server.executeScript(
+          name,
+          "CREATE FUNCTION sleep_long() RETURNS int LANGUAGE sql STABLE AS 'SELECT 1 FROM pg_sleep(20)'; CREATE VIEW slow AS SELECT sleep_long()");
+    }
+    String url = "postgresql://reader@127.0.0.1:%d/".formatted(server.getPort());
+    assertThat(runCommand(directory, "init", url + "north", url + "south"))
+        .contains("its rows were not compared");
+    assertThat(runCommand(directory, "check"))
+        .doesNotContain("appears 2 times")
+        .endsWith(": valid\n");
+  }
+
+  @Test
   void checkRejectsATruncatedAuthority() throws IOException {
     writeConfiguration("security: {certificate_dir: certificates}\n");
     runCommand(directory, "create-certificates");

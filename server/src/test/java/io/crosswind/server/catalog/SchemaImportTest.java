@@ -323,4 +323,29 @@ class SchemaImportTest {
     assertThat(node.query("SELECT k.key, f.id FROM a.keys k JOIN b.facts f ON k.key + f.id < 1"))
         .isEqualTo("-1|1");
   }
+
+  @Test
+  void newTableInPublicDoesNotTakeTheNameOfOneThatIsBeingRebuilt() {
+    server.executeScript(
+        "a", "CREATE SCHEMA finance; CREATE TABLE finance.rates AS SELECT 1 AS id");
+    node.awaitTable("a.rates");
+    server.executeScript(
+        "a", "DROP TABLE finance.rates; CREATE TABLE public.rates AS SELECT 2 AS id");
+    assertThat(node.query("TABLE a.rates")).startsWith("42P01");
+    server.executeScript("a", "CREATE TABLE finance.rates AS SELECT 3 AS id");
+    assertThat(node.query("TABLE a.rates")).isEqualTo("3");
+  }
+
+  @Test
+  void userDefinedCastFromTextLeavesTheCastToTextAlone() {
+    server.executeScript(
+        "a",
+        """
+        CREATE TYPE mode AS ENUM ('air'); CREATE TABLE legs AS SELECT 1 AS id, 'air'::mode AS mode;
+        CREATE FUNCTION parse_mode(text) RETURNS mode IMMUTABLE LANGUAGE sql RETURN 'air'::mode;
+        CREATE CAST (text AS mode) WITH FUNCTION parse_mode AS ASSIGNMENT
+        """);
+    node.awaitTable("a.legs");
+    assertThat(node.query("SELECT mode::text || to_char(id, 'FM9') FROM a.legs")).isEqualTo("air1");
+  }
 }

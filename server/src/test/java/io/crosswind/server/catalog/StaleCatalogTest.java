@@ -153,4 +153,24 @@ class StaleCatalogTest {
           .isEqualTo("1.5");
     }
   }
+
+  @Test
+  void mappedColumnKeepsItsTypeDuringAMigrationsLock() throws IOException {
+    server.executeScript("eu", "CREATE TABLE fees AS SELECT 'eu' AS region, 15 AS amount");
+    server.executeScript("us", "CREATE TABLE fees AS SELECT 'us' AS region, 1500 AS cents");
+    node.awaitTable("eu.fees");
+    node.configure(
+        "fees",
+        TABLE
+            .formatted("fees, trust_values: true")
+            .replace("[us]", "[us], columns: {amount: cents / 100.0}"));
+    TestPostgres.waitUntil(() -> node.query("SELECT count(amount) FROM fees").equals("2"));
+    try (PostgresConnection migration = server.openConnection("us")) {
+      migration.executeScript(
+          "BEGIN; ALTER TABLE fees ADD note text; CREATE TABLE migrated (); COMMIT; BEGIN; LOCK fees");
+      node.awaitTable("us.migrated");
+      assertThat(node.query("SELECT (amount / 10)::float8 FROM fees WHERE region = 'eu'"))
+          .isEqualTo("1.5");
+    }
+  }
 }

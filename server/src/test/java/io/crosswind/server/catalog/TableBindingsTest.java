@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosswind.planner.schema.TableName;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -26,7 +27,7 @@ class TableBindingsTest {
       for (int step = 0; step < 10; step++) {
         List<TableName> tables = CANDIDATES.stream().filter(_ -> random.nextBoolean()).toList();
         TableBindings previous = bindings;
-        bindings = bindings.bindTables(tables, Set.of("x"), step, "db");
+        bindings = bindings.bindTables(tables, Set.of("x"), step, "db", Map.of());
         Optional.ofNullable(bindings.bindings().get("x"))
             .ifPresent(binding -> boundTables.add(binding.table()));
         assertThat(boundTables).hasSizeLessThan(2);
@@ -34,7 +35,8 @@ class TableBindingsTest {
             .extracting(TableBindings.Binding::table)
             .containsAll(tables);
         // A node with an empty disk binds later, and yields to the others.
-        TableBindings late = TableBindings.EMPTY.bindTables(tables, Set.of("x"), step + 1, "db");
+        TableBindings late =
+            TableBindings.EMPTY.bindTables(tables, Set.of("x"), step + 1, "db", Map.of());
         if (previous.bindings().containsKey("x")) {
           assertThat(late.mergeBindings(previous).bindings().get("x").table()).isIn(boundTables);
         }
@@ -46,14 +48,20 @@ class TableBindingsTest {
   void missingTableIsReplacedOnlyInAnotherDatabase() {
     var moved = List.of(new TableName("public", "x"));
     TableBindings old =
-        TableBindings.EMPTY.bindTables(List.of(new TableName("ops", "x")), Set.of("x"), 1, "old");
-    assertThat(old.bindTables(moved, Set.of("x"), 2, "old").bindings().get("x").table().schema())
+        TableBindings.EMPTY.bindTables(
+            List.of(new TableName("ops", "x")), Set.of("x"), 1, "old", Map.of());
+    assertThat(
+            old.bindTables(moved, Set.of("x"), 2, "old", Map.of())
+                .bindings()
+                .get("x")
+                .table()
+                .schema())
         .isEqualTo("ops");
-    TableBindings repointed = old.bindTables(moved, Set.of("x"), 2, "new");
+    TableBindings repointed = old.bindTables(moved, Set.of("x"), 2, "new", Map.of());
     assertThat(
             repointed
                 .mergeBindings(old)
-                .bindTables(moved, Set.of("x"), 3, "new")
+                .bindTables(moved, Set.of("x"), 3, "new", Map.of())
                 .bindings()
                 .get("x")
                 .table()

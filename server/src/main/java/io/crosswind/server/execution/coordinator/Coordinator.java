@@ -243,7 +243,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
                       request.user(),
                       () -> PlannedQuery.planQuery(request, now, services, cancellation)));
       checkEstimate(query, isStored);
-      reservation = services.admission().admitQuery(request.user(), query.plan());
+      reservation = services.admission().admitQuery(request.user(), query.plan(), isStored);
     } catch (QueryException failure) {
       throw countRefusal(failure);
     }

@@ -29,7 +29,8 @@ final class DeliveryTime {
   }
 
   /**
-   * Returns the time for which the second copy of a stored result occupies the nearest node's link.
+   * Returns the time for which the second copy of a stored result occupies the link to the nearest
+   * node, preferably of another region.
    */
   static double predictCopySeconds(Plan plan, CostModel costModel) {
     double byteCount =
@@ -43,8 +44,10 @@ final class DeliveryTime {
     return costModel.listNodes().stream()
         .filter(node -> !node.equals(coordinator))
         .min(
-            Comparator.comparingDouble(
-                node -> costModel.predictTransferSeconds(coordinator, node, 0)))
+            Comparator.comparing((String node) ->
+                    costModel.getRegion(node).equals(costModel.getRegion(coordinator)))
+                .thenComparingDouble(
+                    node -> costModel.predictTransferSeconds(coordinator, node, 0)))
         .map(node ->
             Math.max(
                 0,

@@ -11,6 +11,8 @@ import io.crosswind.planner.plan.Stage;
 public final class HedgeBudget {
   private static final double WASTE_FRACTION = 0.01;
   private static final double MAX_BALANCE_SECONDS = 2;
+  private static final double MAX_OVERDRAFT_SECONDS = 10;
+  private static final double MIN_STALL_SECONDS = 10;
 
   private double balanceSeconds = MAX_BALANCE_SECONDS;
 
@@ -24,8 +26,12 @@ public final class HedgeBudget {
     refundWork(WASTE_FRACTION * idleSeconds);
   }
 
-  synchronized boolean tryChargeWork(double idleSeconds) {
-    if (balanceSeconds <= 0) {
+  /**
+   * A query that has run for {@code elapsedSeconds}, far beyond its work, may overdraw the balance.
+   */
+  synchronized boolean tryChargeWork(double idleSeconds, double elapsedSeconds) {
+    boolean isStalled = elapsedSeconds > 2 * idleSeconds + MIN_STALL_SECONDS;
+    if (balanceSeconds <= (isStalled ? -MAX_OVERDRAFT_SECONDS : 0)) {
       return false;
     }
     balanceSeconds -= idleSeconds;

@@ -39,7 +39,9 @@ final class HedgeRace {
   /** Starts a hedge unless the result or the budget forbids it, and returns whether it did. */
   boolean tryStart(Hedge found) {
     if (!runningPlan.allowsMove(found.move().plan())
-        || !services.hedgeBudget().tryChargeWork(found.sumIdleSeconds())) {
+        || !services
+            .hedgeBudget()
+            .tryChargeWork(found.sumIdleSeconds(), runningPlan.getElapsedMillis() / 1e3)) {
       return false;
     }
     hedge = found;

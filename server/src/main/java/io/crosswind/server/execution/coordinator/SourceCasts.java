@@ -8,9 +8,8 @@ import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.UserType;
-import java.util.Collections;
+import io.crosswind.planner.schema.ValueType;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Keeps a node from evaluating a cast that a source defines with a function of its own. */
 final class SourceCasts {
@@ -21,10 +20,11 @@ final class SourceCasts {
    */
   static void checkNodeTypes(Relation query, List<UserType> nodeTypes) {
     for (UserType type : nodeTypes) {
-      if ((!type.castTypes().isEmpty()
+      if ((!type.casts().isEmpty()
               && Relations.containsScalar(
                   query, scalar -> scalar instanceof Scalar.Call call && mayUseCast(call, type)))
-          || (type.castTypes().contains("json") && Relations.formatTree(query).contains("json"))) {
+          || (type.casts().contains(new UserType.Cast("json", true))
+              && Relations.formatTree(query).contains("json"))) {
         throw new QueryException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "cannot evaluate the user-defined cast of type %s outside its source; put the cast in a view there"
@@ -39,12 +39,18 @@ final class SourceCasts {
             || call.routine()
                 .implementation()
                 .matches("anytextcat|textanycat|quote_literal|quote_nullable");
-    List<String> typeNames =
-        Stream.concat(Stream.of(call.type()), call.arguments().stream().map(Scalar::type))
-            .map(each -> Types.getBaseName(Types.getElementType(each)))
-            .toList();
+    String target = getElementName(call.type());
     return isCast
-        && typeNames.contains(type.name())
-        && !Collections.disjoint(typeNames, type.castTypes());
+        && call.arguments().stream()
+            .map(argument -> getElementName(argument.type()))
+            .anyMatch(source ->
+                (source.equals(type.name())
+                        && type.casts().contains(new UserType.Cast(target, true)))
+                    || (target.equals(type.name())
+                        && type.casts().contains(new UserType.Cast(source, false))));
+  }
+
+  private static String getElementName(ValueType type) {
+    return Types.getBaseName(Types.getElementType(type));
   }
 }

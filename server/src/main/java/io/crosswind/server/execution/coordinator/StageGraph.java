@@ -93,9 +93,13 @@ final class StageGraph {
 
   /**
    * Discards a failed stage of a hedge, or cancels one whose consumers have finished without it,
-   * and leaves its site intact. Returns false if the current plan needs the stage.
+   * and leaves the current plan's sites intact. Returns false if the current plan needs the stage.
    */
   boolean tryIgnoreFailure(StageEntry entry) {
+    if (planEntries.stream().noneMatch(other -> other.stage.site().equals(entry.stage.site()))) {
+      discardSite(entry.stage.site());
+      return true;
+    }
     if (!planEntries.contains(entry)) {
       discardStage(entry);
       return true;

@@ -13,6 +13,7 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.engine.Engine;
+import io.crosswind.server.engine.runtime.MemoryReservation;
 import io.crosswind.server.source.SnapshotLease;
 import io.crosswind.server.source.SourceStatement;
 import io.micrometer.core.instrument.Metrics;
@@ -196,7 +197,11 @@ final class StageRun {
     switch (stage.operation()) {
       case Operation.SourceSql sql -> {
         if (awaitInputs(inputs)) {
-          executeAtSource(sql, inputs);
+          try (MemoryReservation memory = services.engine().createReservation(context.user())) {
+            // The keys are held as text, and again as the statement's parameters.
+            memory.growRequired(2 * StageInputs.countBytes(inputs));
+            executeAtSource(sql, inputs);
+          }
         }
       }
       case Operation.LocalSql sql -> {

@@ -71,6 +71,7 @@ record PostgresSchemaReader(
             Command.of(SchemaQueries.COLLATIONS),
             Command.of(SchemaQueries.CHILD_TABLES),
             Command.of(ClockViews.VIEWS_SQL),
+            Command.of(SchemaQueries.TABLE_OIDS),
             Command.of("COMMIT"));
     var clockViews = new ClockViews(parseRows(results.get(6), ClockViews.View.class));
     CommandResult.Row database = results.get(1).getFirstRow();
@@ -86,7 +87,8 @@ record PostgresSchemaReader(
         parseJson(database.getString(3), ServerEnvironment.class),
         database.getBoolean(4),
         parseRows(results.get(5), TableName.class),
-        clockViews.listLockedViews());
+        clockViews.listLockedViews(),
+        parseRows(results.get(7), SourceSchema.TableOid.class));
   }
 
   @Override

@@ -33,6 +33,11 @@ record PostgresTableInspector(
     implements TableInspector {
   private static final int MAX_REPORTED_VALUE_LENGTH = 100;
   private static final int SAMPLE_ROW_COUNT = 1000;
+  private static final String SCAN_TIMEOUT = "6h";
+
+  /** No statistic bounds the work of a view. */
+  private static final String VIEW_HASH_TIMEOUT = "3s";
+
   private static final Set<String> REFUSED_KEYWORDS =
       Set.of(
           "select",
@@ -130,7 +135,7 @@ record PostgresTableInspector(
                 MAX_REPORTED_VALUE_LENGTH,
                 SqlText.quoteTableName(table),
                 PartitionGuard.formatRowCondition(expression, values));
-    return scanTable(sql, timeZone);
+    return scanTable(sql, timeZone, SCAN_TIMEOUT);
   }
 
   @Override
@@ -172,7 +177,8 @@ record PostgresTableInspector(
         FROM (SELECT ROW(%s)::text AS "#row" FROM %s %s) AS sample HAVING count(*) > 0\
         """
             .formatted(String.join(", ", expressions), SqlText.quoteTableName(table), limit),
-        "UTC");
+        "UTC",
+        traits.isView() ? VIEW_HASH_TIMEOUT : SCAN_TIMEOUT);
   }
 
   private boolean isRefuted(String condition, String timeZone) {
@@ -194,11 +200,12 @@ record PostgresTableInspector(
     return plan.getFirst().equals("Result") && plan.getLast().equals("One-Time Filter: false");
   }
 
-  private Optional<String> scanTable(String sql, String timeZone) {
+  private Optional<String> scanTable(String sql, String timeZone, String timeout) {
     Command settings =
         Command.of(
-            "SELECT set_config('TimeZone', $1, true), set_config('statement_timeout', '6h', true)",
-            timeZone);
+            "SELECT set_config('TimeZone', $1, true), set_config('statement_timeout', $2, true)",
+            timeZone,
+            timeout);
     return executeCommands(settings, createPathCommand(), Command.of(sql)).getRows().stream()
         .map(row -> row.getString(0))
         .findFirst();

@@ -267,13 +267,14 @@ final class SchemaQueries {
           WHERE a.id = t.oid ORDER BY a.attnum),
         'constraints', coalesce(checks.clauses, '{}'),
         'localeConstraints', coalesce(checks.locale_clauses, '{}'),
-        'castTypes', ARRAY(SELECT DISTINCT format_type(other.oid, NULL)
+        'casts', ARRAY(
+          SELECT json_build_object('otherType', format_type(other.oid, NULL), 'isOutput', castsource = t.oid)
           FROM pg_cast JOIN pg_type other ON other.oid IN (castsource, casttarget)
           WHERE t.oid IN (castsource, casttarget) AND castmethod <> 'i' AND other.oid < 16384
             AND (other.typcategory = 'S' OR (casttarget = 'json'::regtype AND t.typtype <> 'b'))
             AND NOT EXISTS (SELECT FROM pg_depend
               WHERE classid = 'pg_cast'::regclass AND objid = pg_cast.oid AND deptype = 'e' AND t.typtype = 'b')
-          ORDER BY 1),
+          ORDER BY castsource, casttarget),
         'hasOmittedConstraint', t.typnotnull OR coalesce(checks.has_omitted, false),
         'extension', (SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
           WHERE classid = 'pg_type'::regclass AND objid = t.oid AND deptype = 'e'),
@@ -301,6 +302,11 @@ final class SchemaQueries {
       FROM pg_collation k JOIN pg_namespace n ON n.oid = collnamespace
       WHERE k.oid >= 16384 ORDER BY n.nspname, collname\
       """;
+
+  /** The {@link SourceSchema.TableOid} of each table. */
+  static final String TABLE_OIDS =
+      "SELECT json_build_object('name', json_build_object('schema', nspname, 'name', relname), 'oid', c.oid::bigint) %s ORDER BY c.oid"
+          .formatted(READABLE_TABLES);
 
   /** The {@link TableName} of each partition or child of a readable table. */
   static final String CHILD_TABLES =

@@ -1,0 +1,14 @@
+# operations-50: DDL at a busy source stalled the queries that skip it
+
+**Found by** an independent test of the catalog's fixes.
+
+**Symptom.** A lookup of another region took 37 s after a column was added.
+
+**Cause.** Since the fix of K6 it waits for the changed source's import, which waited for a connection.
+
+**Fix.** With `max_connections` of 11 or more, statements leave one connection to imports and other system work. Below that, the
+wait remains.
+
+**Test.** `BusySourceTest`.
+
+**Cost.** One connection fewer for statements: 16 instead of 17 by default. Not measured.
