@@ -23,7 +23,8 @@ final class UnreachablePartitions {
   private UnreachablePartitions() {}
 
   /**
-   * Returns the sources that have no reachable server, and whose partitions {@code query} can skip.
+   * Returns the sources whose primary is unreachable, and whose partitions {@code query} can skip.
+   * The caller must ask whether a replica can be read.
    */
   static List<String> findSources(AnalyzedQuery query, ClusterStatus status) {
     Set<String> reachableSources =
@@ -37,7 +38,9 @@ final class UnreachablePartitions {
             table.partitions().stream().map(partition -> partition.table().source()).toList())
         .filter(sources -> sources.stream().anyMatch(reachableSources::contains))
         .flatMap(List::stream)
-        .filter(source -> !reachableSources.contains(source))
+        .filter(source ->
+            status.servers().stream()
+                .noneMatch(server -> server.name().equals(source) && server.isReachable()))
         .distinct()
         .sorted()
         .toList();
