@@ -139,7 +139,8 @@ final class QueryEndpoints {
               ((ObjectNode) stage)
                   .putNull("estimated_rows")
                   .putNull("actual_rows")
-                  .putNull("bytes"));
+                  .putNull("bytes")
+                  .put("state", "hidden"));
       json.path("switches")
           .forEach(
               planSwitch -> ((ObjectNode) planSwitch).put("reason", QueryAccess.HIDDEN_REASON));

@@ -77,9 +77,12 @@ class AccountTest {
             .allMatch(JsonNode::isNull);
         assertThat(root.getPath(path).parseJson().findValues(field)).allMatch(JsonNode::isNumber);
       }
+      assertThat(client.getPath(path).parseJson().path("stages").findValuesAsText("state"))
+          .containsOnly("hidden");
       for (String prefix : List.of("EXPLAIN ", "EXPLAIN ANALYZE ")) {
         assertThat(queryRows(connection, prefix + sql).toString())
             .contains("rows=hidden")
+            .doesNotContain("state=finished")
             .doesNotContainPattern(": +rows=\\d");
       }
     } finally {

@@ -57,7 +57,7 @@ final class ExplainFormatter {
               stage.networkMs(),
               stage.startMs(),
               formatCount(stage.bytes(), access),
-              stage.state()));
+              access.hasHiddenRows() ? "hidden" : stage.state()));
       stage.sql().lines().forEach(line -> lines.add("    " + line));
     }
     for (SwitchReport planSwitch : report.switches()) {
