@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.DoubleSupplier;
@@ -29,6 +30,8 @@ import org.slf4j.LoggerFactory;
 final class OwnedServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(OwnedServer.class);
   private static final String SYSTEM_USER = "";
+  private static final int MIN_CONNECTIONS_WITH_RESERVE = 8;
+  private static final Duration RESERVED_CONNECTION_DELAY = Duration.ofMillis(200);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(2);
   private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(100);
@@ -53,6 +56,7 @@ final class OwnedServer implements AutoCloseable {
   private final CancellationToken shutdown = new CancellationToken();
   private final ServerDisk disk;
   private final ScanMerger merger = new ScanMerger();
+  private final Semaphore reservedConnection = new Semaphore(1);
 
   /** Pending during the first attempt after a loss; failed while further attempts go on. */
   private volatile CompletableFuture<ServerSession> session = new CompletableFuture<>();
@@ -117,9 +121,28 @@ final class OwnedServer implements AutoCloseable {
   <T> T runInSlot(
       double idleSeconds, Function<ServerSession, T> action, CancellationToken cancellation) {
     try (var slot = scheduler.requestSlot(SYSTEM_USER, idleSeconds, 1, System.nanoTime())) {
-      cancellation.await(slot.granted);
+      while (!cancellation.await(
+          slot.granted
+              .copy()
+              .completeOnTimeout(
+                  false, RESERVED_CONNECTION_DELAY.toMillis(), TimeUnit.MILLISECONDS))) {
+        if (findSession().filter(OwnedServer::hasReservedConnection).isPresent()
+            && reservedConnection.tryAcquire()) {
+          try {
+            slot.close();
+            return action.apply(awaitSession(cancellation));
+          } finally {
+            reservedConnection.release();
+          }
+        }
+      }
       return action.apply(awaitSession(cancellation));
     }
+  }
+
+  /** Queries of other sources may wait for an import, so statements leave it one connection. */
+  private static boolean hasReservedConnection(ServerSession opened) {
+    return opened.getConnectionLimit() >= MIN_CONNECTIONS_WITH_RESERVE;
   }
 
   private <T> T readStorage(Function<StorageReader, T> action) {
@@ -275,7 +298,9 @@ final class OwnedServer implements AutoCloseable {
   }
 
   private void updateLimits(ServerSession opened) {
-    scheduler.updateConnections(opened.getConnectionLimit(), opened.getRoundTripSeconds());
+    scheduler.updateConnections(
+        opened.getConnectionLimit() - (hasReservedConnection(opened) ? 1 : 0),
+        opened.getRoundTripSeconds());
     disk.getSchedule()
         .updateServer(
             scheduler.getSlotLimit(), scheduler.getQueuedCount(), opened.getRoundTripSeconds());

@@ -138,6 +138,9 @@ class StandbyTest {
             new TestGateway(TestGateway.createConfig(directory, ownStandby.getPort(), 10), 1);
         SnapshotLease lease = ownGateway.openSnapshot()) {
       ownStandby.replicateScript("CREATE TABLE t AS SELECT generate_series(1, 10000) AS a");
+      waitUntil(() ->
+          ownGateway.isReachable()
+              && ownGateway.gateway.listOwnedServers().getFirst().replicaLagSeconds() < 5);
       assertThat(queryValue(lease, COUNT_SQL)).isEqualTo("10000");
       ownStandby.replicateScript("DELETE FROM t WHERE a = 1");
       ownPrimary.executeScript("postgres", "VACUUM t");
