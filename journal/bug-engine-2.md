@@ -9,7 +9,7 @@
 **Fix.** `WindowMemory` evaluates arguments and results in slices, and reserves each slice, the accumulators, and each copy before it is made. A window that does not fit restarts in the private PostgreSQL.
 
 After a takeover or the loss of a worker, a query's joins, groups, sorts and windows run in the private PostgreSQL if their inputs exceed 4 MiB or their estimate 0.1 s. No survivor knows why a node ended, so this applies to every loss.
-Two cases still run in Java: a stage below both limits, and one for which PostgreSQL lacks the disk space, because the query must survive an ordinary failure.
+A stage below both limits still runs in Java, as does one that PostgreSQL cannot run or runs in quadratic time (overload-11), because the query must survive an ordinary failure.
 
 **Test.** `SmallHeapTest.windowReservesComputedArgumentsAndStates` and `windowReservesTheResultOfEachCall`; `StageIsolationTest`.
 

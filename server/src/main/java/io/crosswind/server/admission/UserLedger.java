@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 
 /** The unfinished queries and demands of each user at this coordinator. */
@@ -66,7 +67,9 @@ final class UserLedger {
     return count < minQueryCount
         ? 0
         : (double)
-                (nanoClock.getAsLong() - Iterables.get(startNanosByTimedQuery.values(), count / 2))
+                (nanoClock.getAsLong()
+                    - Objects.requireNonNull(
+                        Iterables.get(startNanosByTimedQuery.values(), count / 2)))
             / 1e9;
   }
 

@@ -133,6 +133,14 @@ final class JoinCompiler {
         upper == null ? null : addKey(upper, boundColumns));
   }
 
+  /** Returns whether an {@code =} between the inputs lets PostgreSQL hash or merge them. */
+  static boolean hasEqualityKey(Relation.Join join) {
+    Set<Variable> leftVariables = Set.copyOf(join.left().columns());
+    return Scalars.listConjuncts(join.condition()).stream()
+        .flatMap(conjunct -> orientComparison(conjunct, leftVariables).stream())
+        .anyMatch(comparison -> comparison.comparator() == Scalar.Comparator.EQUAL);
+  }
+
   /** Returns a comparison of one expression of each input, with the left input's first. */
   private static Optional<Scalar.Comparison> orientComparison(
       Scalar conjunct, Set<Variable> leftVariables) {

@@ -126,7 +126,8 @@ public final class StageContext implements TaskRunner {
         Thread.yield();
       } else {
         // Only a stage that has had much less time, or has waited long, may interrupt.
-        pool.runEarlierTask(nowNanos + debt.getDeferralNanos(nowNanos) / 2, this);
+        long deferralNanos = debt.getDeferralNanos(nowNanos);
+        pool.yieldToEarlierTask(nowNanos + deferralNanos / 2, nowNanos + deferralNanos, this);
       }
       sliceStartNanos[0] = System.nanoTime();
     }

@@ -16,10 +16,10 @@ final class ThreadPriority {
 
   private ThreadPriority() {}
 
-  /** Adds {@code increment} to the nice value of the calling platform thread. */
-  static void lowerPriority(int increment) {
+  /** Adds {@code increment} to the nice value of the calling platform thread, and returns it. */
+  static int addNiceValue(int increment) {
     try {
-      var _ = (int) NICE.invokeExact(increment);
+      return (int) NICE.invokeExact(increment);
     } catch (Throwable failure) {
       throw new IllegalStateException(
           "cannot add %d to the thread's nice value".formatted(increment), failure);
