@@ -1,5 +1,6 @@
 package io.crosswind.testbed.faults;
 
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.Set;
 
@@ -84,8 +85,23 @@ enum Fault {
    */
   boolean canOverlap(Fault other) {
     Set<Fault> both = EnumSet.of(this, other);
-    if (both.contains(OLD_DISK) || both.contains(KILL_ALL_NODES)) {
-      return scope == Scope.SOURCE || other.scope == Scope.SOURCE;
+    if (scope == Scope.SOURCE || other.scope == Scope.SOURCE) {
+      return true;
+    }
+    // A restart of all nodes would undo any fault of one node's process.
+    if (both.contains(KILL_ALL_NODES)) {
+      return needsWan() || other.needsWan();
+    }
+    if (both.contains(OLD_DISK)) {
+      return !Collections.disjoint(
+          both,
+          EnumSet.of(
+              KILL_PRIVATE_POSTGRES,
+              PAUSE_PRIVATE_POSTGRES,
+              CUT_GATEWAY,
+              SPLIT_PAIR,
+              LOSSY_LINK,
+              SLOW_LINKS));
     }
     return !EnumSet.of(EMPTY_DISK, CORRUPT_LOG).containsAll(both)
         && !EnumSet.of(LOSSY_LINK, SLOW_LINKS).containsAll(both);

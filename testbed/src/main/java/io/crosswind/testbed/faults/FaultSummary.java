@@ -66,14 +66,6 @@ record FaultSummary(
         histories.size(),
         histories.stream().filter(history -> history.getAcknowledgement() != null).count(),
         countAnswers());
-    output.printf(
-        "%d complete SQL answers have a failed ID%n",
-        histories.stream()
-            .filter(history -> {
-              QueryHistory.FinalReport report = history.getFinalReport();
-              return history.getAnswerNanos() != null && report != null && !report.isSucceeded();
-            })
-            .count());
     output.printf("%d violations %s%n", violations.size(), violations);
   }
 

@@ -1,11 +1,12 @@
 package io.crosswind.testbed.faults;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /** When each fault began and ended. Some promises have limits that depend on it. */
 final class FaultTimeline {
@@ -19,6 +20,9 @@ final class FaultTimeline {
       return startNanos <= timeNanos && timeNanos < endNanos.get();
     }
   }
+
+  /** The time within which a restarted node must have the second copies of results again. */
+  private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(2);
 
   private final List<Entry> entries = new CopyOnWriteArrayList<>();
   private final Set<String> activeTargets = ConcurrentHashMap.newKeySet();
@@ -39,9 +43,19 @@ final class FaultTimeline {
     return activeTargets.contains(nodeId);
   }
 
-  Stream<Entry> streamDiskLossesSince(long timeNanos) {
-    return entries.stream()
-        .filter(entry -> entry.fault.losesDisk() && entry.startNanos > timeNanos);
+  /**
+   * Returns whether, after {@code timeNanos}, a disk was lost while the previous loss may have been
+   * unrepaired.
+   */
+  boolean hasDoubleDiskLossSince(long timeNanos) {
+    List<Entry> losses =
+        entries.stream()
+            .filter(entry -> entry.fault.losesDisk() && entry.startNanos > timeNanos)
+            .toList();
+    return IntStream.range(1, losses.size())
+        .anyMatch(index ->
+            losses.get(index).startNanos - REPAIR_TIMEOUT.toNanos()
+                < losses.get(index - 1).endNanos.get());
   }
 
   List<Entry> getEntries() {

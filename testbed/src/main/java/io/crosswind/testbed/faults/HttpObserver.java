@@ -138,7 +138,7 @@ final class HttpObserver implements AutoCloseable {
 
   /** Returns whether more disks were lost than a result is promised to survive. */
   boolean mayResultBeLost(QueryHistory history) {
-    return timeline.streamDiskLossesSince(history.submitNanos).count() > 1;
+    return timeline.hasDoubleDiskLossSince(history.submitNanos);
   }
 
   private String readBody(QueryHistory history, CrosswindNode node, String suffix)

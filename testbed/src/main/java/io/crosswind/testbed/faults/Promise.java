@@ -12,9 +12,14 @@ enum Promise {
   REPORTED_SNAPSHOT,
   /** No node answers 404 for an acknowledged ID. */
   NEVER_LOST,
-  /** An acknowledged query reaches a final state, and a failed one has an explicit error. */
+  /** An acknowledged query reaches a final state. */
   NEVER_STALLED,
-  /** All nodes report the same final state, attempt, row count and snapshots, forever. */
+  /** A failed query has a message, and a SQLSTATE that a fault can cause. */
+  EXPLICIT_ERROR,
+  /**
+   * All nodes report the same final state, attempt, row count and snapshots, forever. A query whose
+   * client has a complete answer has succeeded.
+   */
   SINGLE_OUTCOME,
   /** A succeeded HTTP result survives the loss of one disk, and reads the same every time. */
   DURABLE_RESULT,

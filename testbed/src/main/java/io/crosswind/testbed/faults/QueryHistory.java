@@ -6,6 +6,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,9 @@ final class QueryHistory {
   private static final Set<String> FINAL_STATES = Set.of("succeeded", "failed", "cancelled");
   private static final List<String> OUTCOME_FIELDS =
       List.of("state", "attempt", "row_count", "snapshots");
+
+  /** The classes of connections, rollbacks, resources, locks, shutdowns and I/O. */
+  private static final Pattern FAULT_SQL_STATE = Pattern.compile("(08|40|53|55|57|58)...");
 
   final String name;
   final Protocol protocol;
@@ -112,10 +116,10 @@ final class QueryHistory {
     if (finalReport == null) {
       finalReport = new FinalReport(report, System.nanoTime());
       recordEvent("final report from " + nodeId, report);
-      if (report.path("state").asText().equals("failed")
-          && report.path("error").path("message").asText("").isEmpty()) {
-        reportViolation(Promise.NEVER_STALLED, "failed without an error: " + report);
+      if (report.path("state").asText().equals("failed")) {
+        checkError(report.path("error"));
       }
+      checkAnswerHasSucceeded();
       if (finalReport.isSucceeded() && !report.path("actual_ms").isNumber()) {
         reportViolation(Promise.REPORTED_TIMES, "no actual_ms in " + report);
       }
@@ -126,6 +130,19 @@ final class QueryHistory {
           Promise.SINGLE_OUTCOME, "first %s, then from %s %s".formatted(first, nodeId, report));
     }
     return true;
+  }
+
+  private synchronized void checkAnswerHasSucceeded() {
+    if (answerNanos != null && finalReport != null && !finalReport.isSucceeded()) {
+      reportViolation(Promise.SINGLE_OUTCOME, "a complete answer for " + finalReport.body());
+    }
+  }
+
+  private void checkError(JsonNode error) {
+    if (error.path("message").asText("").isEmpty()
+        || !FAULT_SQL_STATE.matcher(error.path("sqlstate").asText()).matches()) {
+      reportViolation(Promise.EXPLICIT_ERROR, "no fault explains the error " + error);
+    }
   }
 
   private void checkEstimate(String nodeId, double estimatedMillis) {
@@ -150,6 +167,7 @@ final class QueryHistory {
     }
     resultHash = hash;
     answerNanos = System.nanoTime();
+    checkAnswerHasSucceeded();
     if (rows.isEmpty()) {
       reportViolation(Promise.EXACT_ROWS, "no rows from " + nodeId);
       return;

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Streams;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
@@ -14,9 +13,6 @@ import java.util.Map;
  * writers have stopped, when the transaction ID of every version is settled.
  */
 record SnapshotChecker(Map<VersionedTable, TableWriter> writers) {
-  /** The configured limit, plus the documented polling interval of 1 s, plus 2 s to propagate. */
-  private static final Duration MAX_OBSERVED_LAG = FaultFleet.MAX_REPLICA_LAG.plusSeconds(3);
-
   /** PostgreSQL's {@code xmin:xmax:xip,...}. */
   record Snapshot(long xmin, long xmax, List<Long> inProgressIds) {
     static Snapshot parse(String text) {
@@ -41,8 +37,7 @@ record SnapshotChecker(Map<VersionedTable, TableWriter> writers) {
 
   void checkSnapshots(QueryHistory history) {
     QueryHistory.FinalReport report = history.getFinalReport();
-    // A wire query whose coordinator died after the last row may be recorded as failed.
-    if (report == null || !report.isSucceeded()) {
+    if (report == null) {
       return;
     }
     history
@@ -79,9 +74,10 @@ record SnapshotChecker(Map<VersionedTable, TableWriter> writers) {
     }
     if (isReplica
         && writer.wasCommittedBefore(
-            version + 1, history.submitNanos - MAX_OBSERVED_LAG.toNanos())) {
+            version + 1, history.submitNanos - FaultFleet.MAX_REPLICA_LAG.toNanos())) {
       history.reportViolation(
-          Promise.REPLICA_LAG, "rows older than %s from %s".formatted(MAX_OBSERVED_LAG, entry));
+          Promise.REPLICA_LAG,
+          "rows older than %s from %s".formatted(FaultFleet.MAX_REPLICA_LAG, entry));
     }
     long minimumVersion = requireNonNull(history.minimumVersions.get(table));
     if (!isReplica && version < minimumVersion) {

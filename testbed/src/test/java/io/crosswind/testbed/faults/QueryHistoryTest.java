@@ -106,6 +106,22 @@ class QueryHistoryTest {
   }
 
   @Test
+  void rejectsACompleteAnswerWithAFailedId() throws SQLException {
+    QueryHistory history = createHistory(EXPORT);
+    history.observeRows("node", readRows(EXPORT.sql()));
+    history.observeReport("node", createFailedReport("08006"));
+    assertThat(log.getViolations()).containsExactly(Promise.SINGLE_OUTCOME);
+  }
+
+  @Test
+  void rejectsAnErrorThatNoFaultCauses() {
+    createHistory(EXPORT).observeReport("node", createFailedReport("08006"));
+    assertThat(log.getViolations()).isEmpty();
+    createHistory(EXPORT).observeReport("node", createFailedReport("XX000"));
+    assertThat(log.getViolations()).containsExactly(Promise.EXPLICIT_ERROR);
+  }
+
+  @Test
   void rejectsStaleRowsAndASnapshotThatSawAnotherState() throws SQLException {
     var checker = new SnapshotChecker(Map.of(ACCOUNTS, WRITER));
     String snapshot = readRows("SELECT pg_current_snapshot()").getFirst();
@@ -133,6 +149,12 @@ class QueryHistoryTest {
     var history = new QueryHistory("query", QueryHistory.Protocol.HTTP, query, versions, log);
     history.observeAcknowledgement("node", "id", 5);
     return history;
+  }
+
+  private static ObjectNode createFailedReport(String sqlState) {
+    ObjectNode report = createReport(1, "1:1:").put("state", "failed");
+    report.putObject("error").put("sqlstate", sqlState).put("message", "failure");
+    return report;
   }
 
   private static ObjectNode createReport(int attempt, String snapshot) {
