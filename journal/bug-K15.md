@@ -10,6 +10,6 @@
 
 **Open.** A node with an invalid or outdated users file keeps its previous users, as PostgreSQL does with `pg_hba.conf`. Refusing everybody would turn each typing error, and each copy that has not reached all nodes, into an outage. That was not tried; closing it needs the users in the query log.
 
-**Test.** `AccountTest.refusesAStoredResultAfterItsGrantIsRevoked`.
+**Test.** `AccountTest.refusesAStoredResultAfterItsGrantIsRevoked`. `UsersFileTest.removesAUserAlthoughTheSameEditHasAnError` shows what remains.
 
 **Cost.** Reports store the names of their tables.

@@ -10,6 +10,6 @@
 
 **Open.** If every voter is replaced by a new machine in one edit, against the manual, and those start while all old nodes are down, they found a log. They cannot tell that from a new cluster whose non-voters are down. The old log stays in `query-log.damaged/`.
 
-**Test.** `LogRecoveryTest.foundsNoSecondLogWhenTheOnlyVoterRoleMovesToANodeThatStartsFirst`.
+**Test.** `LogRecoveryTest.foundsNoSecondLogWhenTheOnlyVoterRoleMovesToANodeThatStartsFirst`. `LogRecoveryTest.keepsAQueryIfEveryVoterIsReplacedInOneEdit` shows what remains.
 
 **Cost.** Non-voters have a `query-log/` too.

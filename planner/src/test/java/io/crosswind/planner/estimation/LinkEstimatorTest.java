@@ -10,6 +10,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.DoubleRange;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the sampler, the estimator and the scheduler of a link between nodes together. */
 class LinkEstimatorTest {
@@ -81,7 +82,7 @@ class LinkEstimatorTest {
     link.bytesPerSecond = Math.pow(10, exponent);
     link.isInUse = true;
     link.runProbes(60);
-    assertThat(link.runProbes(600)).isBetween(1.0, 0.007 * link.bytesPerSecond);
+    assertThat(link.runProbes(600)).isBetween(1.0, 0.006 * link.bytesPerSecond);
     assertThat(link.getEstimate()).isCloseTo(link.bytesPerSecond, withinPercentage(35));
   }
 
@@ -111,6 +112,40 @@ class LinkEstimatorTest {
     link.meanCpuDelaySeconds = 0;
     link.runProbes(15);
     assertThat(link.getEstimate()).isGreaterThan(link.bytesPerSecond / 3);
+  }
+
+  @Test
+  void firstStateRecoversFromAStartOnBusyCores() {
+    for (int seed = 0; seed < 100; seed++) {
+      var link = new TestLink(seed);
+      var first = new FirstLinkState();
+      link.isInUse = true;
+      link.meanCpuDelaySeconds = 1;
+      link.runProbes(60);
+      first.updateState(link.sampler.getLink().getState(link.nowSeconds));
+      link.meanCpuDelaySeconds = 0;
+      link.runProbes(15);
+      assertThat(
+              first.updateState(link.sampler.getLink().getState(link.nowSeconds)).bytesPerSecond())
+          .isGreaterThan(link.bytesPerSecond / 3);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "on a fast, long link, the jitter lasts as long as a probe",
+      withExceptions = AssertionError.class)
+  void isNeverOffThreefoldOnAFastLinkWithJitter() {
+    var link = new TestLink(1);
+    link.bytesPerSecond = 25e6;
+    link.roundTripSeconds = 0.18;
+    link.jitterSeconds = 0.018;
+    link.isInUse = true;
+    link.runProbes(60);
+    for (int second = 0; second < 3600; second++) {
+      link.runProbes(1);
+      assertThat(link.getEstimate() / link.bytesPerSecond).isBetween(1 / 3.0, 3.0);
+    }
   }
 
   /** Congestion brings delay, jitter and loss, which hide the little time that a probe takes. */
@@ -205,7 +240,7 @@ class LinkEstimatorTest {
     assertThat(link.getEstimate()).isCloseTo(200_000, withinPercentage(1));
     link.sampler.recordDelivery(link.nowSeconds, 200_000, 1, 0);
     link.runProbes(1);
-    assertThat(link.getEstimate()).isGreaterThan(7e6);
+    assertThat(link.getEstimate()).isGreaterThan(9e6);
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.search.PlanSpace;
+import io.crosswind.planner.simulation.SimulatedQuery.Outcome;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,8 +31,16 @@ import java.util.stream.Collectors;
 final class SimulatedQuery {
   private static final double REVIEW_INTERVAL_SECONDS = 0.05;
 
-  /** {@code plan} is the one that produced the result. */
-  record Outcome(Plan plan, QueryEstimate estimate, double actualSeconds, int switchCount) {
+  /**
+   * {@code plan} is the one that produced the result. {@code abandonedSeconds} is the work at the
+   * sources that switches discarded.
+   */
+  record Outcome(
+      Plan plan,
+      QueryEstimate estimate,
+      double actualSeconds,
+      int switchCount,
+      double abandonedSeconds) {
     double computeErrorRatio() {
       return Math.max(estimate.seconds() / actualSeconds, actualSeconds / estimate.seconds());
     }
@@ -51,6 +60,7 @@ final class SimulatedQuery {
   private final Map<Site, Integer> generations = new HashMap<>();
   private Plan plan;
   private int switchCount;
+  private double abandonedSeconds;
   private boolean isFinished;
 
   /** Starts the query. {@code trueWork} is called once for each stage. */
@@ -106,6 +116,9 @@ final class SimulatedQuery {
       Stage stage = live.getStage();
       if (!planIds.contains(stage.id()) && !reports.get(stage.id()).state().isFinal()) {
         liveStages.remove(stage.id());
+        if (stage.site() instanceof Site.Server) {
+          abandonedSeconds += reports.get(stage.id()).attainedSeconds();
+        }
         cluster.sendControl(coordinator, stage.site().node(), live::cancel);
       }
     }
@@ -122,7 +135,9 @@ final class SimulatedQuery {
                     planSpace.measureWork(
                         plan, node.getCostModel(), getProgress(), cluster.getRandom()));
                 node.getCalibrator().recordQuery(estimate, getElapsedSeconds());
-                onOutcome.accept(new Outcome(plan, estimate, getElapsedSeconds(), switchCount));
+                onOutcome.accept(
+                    new Outcome(
+                        plan, estimate, getElapsedSeconds(), switchCount, abandonedSeconds));
               }
             });
   }

@@ -26,6 +26,7 @@ import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Voters whose files are old, damaged, or from another log. */
 class LogRecoveryTest {
@@ -309,6 +310,42 @@ class LogRecoveryTest {
     assertThat(cluster.getNode("n3").cluster().getViewStore().readLatestSnapshot().views())
         .extracting(SavedView::name)
         .containsExactly("new");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the two live voters cannot tell that the entry ever existed",
+      withExceptions = AssertionError.class)
+  void keepsAQueryIfOneVoterIsRolledBackWhileItsOtherHolderIsDown() throws IOException {
+    startCluster(3);
+    saveOnAllVoters("first");
+    createBackups("n1");
+    stopNodes("n0");
+    saveQuery("n2", "acknowledged", "SELECT 1");
+    stopNodes("n1", "n2");
+    restoreBackups("n1");
+
+    startNodes("n0", "n1");
+    assertSaved("acknowledged", "n0", "n1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "new voters cannot tell an existing cluster from a new one",
+      withExceptions = AssertionError.class)
+  void keepsAQueryIfEveryVoterIsReplacedInOneEdit() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 2, ", voter: true", "sources: []");
+    cluster =
+        new TestCluster(directory, ClusterTest.selectNodes(config, config.nodes().subList(0, 1)));
+    saveQuery("n0", "acknowledged", "SELECT 1");
+    stopNodes("n0");
+    Path file = directory.resolve("crosswind.yaml");
+    cluster.updateConfig(
+        ConfigLoader.loadConfig(
+            Files.writeString(file, Files.readString(file).replaceFirst("(n0.*)true", "$1false"))));
+
+    startNodes("n1");
+    assertSaved("acknowledged", "n1");
   }
 
   private void saveView(String node, String name, long transactionId) {

@@ -15,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs psql and the Python drivers, which scripts/setup installs, against secured nodes. */
 class CommandLineClientsTest {
@@ -158,6 +159,26 @@ class CommandLineClientsTest {
             TestCluster.runProcess(
                 createClient("analyst", findPython(), "-W", "ignore", "-"), script))
         .isEqualTo("[['customer 2', 2], ['customer 3', 0]]\n");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SQLAlchemy's reflection omits temporary tables",
+      withExceptions = AssertionError.class)
+  void replacesTheTableOfADataFrame() {
+    String script =
+        """
+        import pandas, sqlalchemy
+        with sqlalchemy.create_engine("postgresql+psycopg2://").begin() as connection:
+            connection.execute(sqlalchemy.text("SET search_path = pg_temp, public"))
+            for value in (1, 2):
+                pandas.DataFrame({"id": [value]}).to_sql("ids", connection, if_exists="replace", index=False)
+            print(connection.execute(sqlalchemy.text("TABLE ids")).fetchall())
+        """;
+    assertThat(
+            TestCluster.runProcess(
+                createClient("analyst", findPython(), "-W", "ignore", "-"), script))
+        .isEqualTo("[(2,)]\n");
   }
 
   @Test

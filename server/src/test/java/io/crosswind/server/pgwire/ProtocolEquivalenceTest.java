@@ -18,6 +18,7 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sends the same messages to Crosswind and to PostgreSQL, and expects the same responses. */
 class ProtocolEquivalenceTest {
@@ -180,6 +181,16 @@ class ProtocolEquivalenceTest {
     assertSameBinaryRows(
         "SELECT id / 3::float8, id * interval '1 day' FROM customers WHERE id = 1",
         "SET DateStyle = German");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the cursor has started, and a record's text cannot be parsed",
+      withExceptions = AssertionError.class)
+  void fetchesARecordOfATextCursorInBinaryFormat() throws IOException {
+    assertSameBinaryRows(
+        "FETCH pairs",
+        "BEGIN; DECLARE pairs CURSOR FOR SELECT (id, name) FROM customers ORDER BY id");
   }
 
   @Test

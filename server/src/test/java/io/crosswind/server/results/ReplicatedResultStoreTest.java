@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicatedResultStoreTest {
   private static final List<ResultColumn> COLUMNS =
@@ -101,6 +102,23 @@ class ReplicatedResultStoreTest {
       await()
           .atMost(TestCluster.TIMEOUT)
           .untilAsserted(() -> assertThat(file).hasBinaryContent(intactBytes));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a result has two copies, and is never computed again",
+      withExceptions = AssertionError.class)
+  void keepsAResultWhoseHoldersLoseTheirDisksTogether() throws IOException {
+    try (TestCluster cluster = startCluster(3)) {
+      List<String> holders = writeResult(cluster.getNode("n0").results(), List.of("value"));
+      holders.forEach(cluster::stopNode);
+      for (String holder : holders) {
+        cluster.eraseDisk(holder + "/results");
+        cluster.startNode(holder);
+      }
+      cluster.awaitQuorum();
+      assertThat(cluster.getNode("n0").results().readPage("q", 1, holders, null)).isPresent();
     }
   }
 

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UsersFileTest {
   private static final ScramVerifier VERIFIER = ScramVerifier.fromPassword("secret");
@@ -45,6 +46,17 @@ class UsersFileTest {
     assertThatThrownBy(() -> new UserDirectory(file, Set::of))
         .hasMessageContaining("users.yaml:2: users[0].password")
         .hasMessageNotContaining("plaintext");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node keeps its previous users while the file is invalid",
+      withExceptions = AssertionError.class)
+  void removesAUserAlthoughTheSameEditHasAnError() throws IOException {
+    Path file = writeUser(new User("removed", true, List.of()));
+    var users = new UserDirectory(file, Set::of);
+    Files.writeString(file, "users:\n  - {name: added, password: plaintext}\n");
+    assertThat(users.findAccount("removed")).isEmpty();
   }
 
   @Test

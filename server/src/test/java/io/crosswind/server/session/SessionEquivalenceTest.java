@@ -120,6 +120,21 @@ class SessionEquivalenceTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "one query cannot run under both exact and lossy output settings",
+      withExceptions = AssertionError.class)
+  void storesAFloatBesideItsRoundedText() throws SQLException {
+    matchesPostgres(
+        """
+        -- A float and its text.
+        SET extra_float_digits = 0
+        CREATE TEMP TABLE thirds AS SELECT id / 3::float8 AS value, (id / 3::float8)::text AS label FROM customers WHERE id = 1
+        RESET extra_float_digits
+        TABLE thirds
+        """);
+  }
+
+  @Test
   void viewFollowsMovedColumnUnlessItHasAliasList() throws SQLException {
     executeAtSource("CREATE TABLE moved (a int, b int); INSERT INTO moved VALUES (1, 2)");
     try (Connection node = cluster.connect(0, "ana")) {

@@ -1,0 +1,11 @@
+# K19, K27, K70: queries stall under faults on starved cores (open)
+
+**Found by** fault runs at a load above 130, and one on two shared cores.
+
+**How it showed.** Acknowledged queries had no final state after 90 s (K19). Telemetry's locks blocked for 2.7 s, and a send window for 5 s (K27). CI's fault run disables the optimizing compiler since a run with 25 stalled queries (K70).
+
+**Cause.** Starved nodes count as failed, so their queries run again and add load. A lock whose first waiter is a virtual thread without a carrier blocks the others.
+
+**Fix.** None was tried. bug-history-1.md fixes one cause of a query that never ends.
+
+**Test.** None, because it did not repeat. CI's command with the optimizing compiler, on two cores of its own, had no violation in 314 acknowledged queries. Nor had 24 faults on three cores, three of them kills of all nodes, in 713; the longest takeover took 36 s. Shared cores were not tried, and lock waits were not recorded.

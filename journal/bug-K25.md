@@ -1,0 +1,11 @@
+# K25: a node stopped responding during large work (open, unconfirmed)
+
+**Found by** runs of earlier builds: an export of 10.5 million rows, and a join of twice 10 GB.
+
+**How it showed.** A node logged nothing for 27 s, and the next query was refused for lack of a quorum.
+
+**Cause.** Unknown. The host was short of memory during the exports.
+
+**Fix.** None was tried. Neither run was repeated.
+
+**Test.** None: there is no reproduction, and the join needs 20 GB of data.

@@ -1,0 +1,22 @@
+# The open parts of fixed bugs
+
+Each bug's own file says what remains, and why. These tests show the remainders, and are marked as expected or intermittent failures.
+
+| Bug | Test |
+|---|---|
+| K6 | `IncompleteCatalogTest.unreachablePartitionIsNotSkippedByADroppedConstraint` |
+| K8 | `IncompleteCatalogTest.functionThatBuildsItsClockCallHasNoSecondClock` |
+| K42 | `CommandLineClientsTest.replacesTheTableOfADataFrame` |
+| K51 | `LinkEstimatorTest.isNeverOffThreefoldOnAFastLinkWithJitter` |
+| clients-15 | `SessionEquivalenceTest.storesAFloatBesideItsRoundedText` |
+| clients-17 | `ProtocolEquivalenceTest.fetchesARecordOfATextCursorInBinaryFormat` |
+| engine-11 | `IncompleteCatalogTest.keepsTheDeclarationOfAnXmlField` |
+| operations-5 | `UnmarkedConfigTest.appliesNoTruncatedViewThatWasAppended` |
+| operations-27 | `IncompleteCatalogTest.columnHasItsWidestTypeBeforeEveryPartitionIsImported` |
+| operations-29 | `OpenSourceBugsTest.standbyWithoutConfiguredPrimaryIsNotReadBehindAStalledStream` |
+| operations-34 | `OpenClusterBugsTest.replicaServesAnExpressionThatIsAddedWhileThePrimaryIsDown` |
+| operations-57 | `IncompleteCatalogTest.lockedPartitionIsSkippedAfterUnrelatedDdl` |
+| operations-58 | `IncompleteCatalogTest.returnedPartitionIsNotSkippedByADroppedConstraint` |
+
+Three remainders have no test. That of operations-1 needs two versions of ICU or the C library, and that of K11 two sets of time zone
+data. None was written for the second stall of switching-5.

@@ -1,0 +1,196 @@
+package io.crosswind.server.catalog;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.crosswind.server.IntermittentFailure;
+import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.postgres.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Shows the known issues of what a node cannot learn from a source. */
+class IncompleteCatalogTest {
+  private static final String PARTITIONED_TABLE =
+      "tables: [{name: parcels, partition_column: region, partitions: [{source: eu, values: [eu]}, {source: us, values: [us]}]}]\n";
+
+  @TempDir Path directory;
+  private TestPostgres server;
+  private TestNode node;
+
+  @BeforeEach
+  void startServer() {
+    server = new TestPostgres(TestNode.openDirectory(directory).resolve("source"));
+    for (String source : List.of("eu", "us")) {
+      server.executeScript("postgres", "CREATE DATABASE " + source);
+      server.executeScript(
+          source,
+          "CREATE TABLE parcels (region text NOT NULL CONSTRAINT own CHECK (region = '%1$s'), weight int); INSERT INTO parcels VALUES ('%1$s', 1500)"
+              .formatted(source));
+    }
+  }
+
+  @AfterEach
+  void stopNode() {
+    node.close();
+    server.close();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an unreachable source keeps its last proof",
+      withExceptions = AssertionError.class)
+  void unreachablePartitionIsNotSkippedByADroppedConstraint() throws IOException {
+    String sql = "SELECT count(*) FROM parcels WHERE region = 'eu'";
+    startNode(PARTITIONED_TABLE);
+    awaitAnswer("SELECT count(*) FROM parcels", "2");
+    try (PostgresConnection application = server.openConnection("us")) {
+      disconnectSource("us");
+      awaitAnswer("TABLE us.parcels", "(?s)\\w{5} .*");
+      application.executeScript(
+          "ALTER TABLE parcels DROP CONSTRAINT own; INSERT INTO parcels VALUES ('eu')");
+    }
+    assertThat(node.query(sql)).isNotEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the types of a source that was never imported are unknown",
+      withExceptions = AssertionError.class)
+  void columnHasItsWidestTypeBeforeEveryPartitionIsImported() throws IOException {
+    server.executeScript("us", "ALTER TABLE parcels ALTER weight TYPE numeric");
+    disconnectSource("us");
+    startNode(PARTITIONED_TABLE.replace("parcels,", "parcels, trust_values: true,"));
+    assertThat(node.query("SELECT (weight / 1000)::float8 FROM parcels WHERE region = 'eu'"))
+        .isNotEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a clock call is detected only in a function's text",
+      withExceptions = AssertionError.class)
+  void functionThatBuildsItsClockCallHasNoSecondClock() throws IOException {
+    server.executeScript(
+        "eu",
+        """
+        CREATE FUNCTION read_clock(OUT result timestamptz) LANGUAGE plpgsql STABLE AS
+          $$ BEGIN EXECUTE 'SELECT no' || 'w()' INTO result; END $$;
+        CREATE VIEW clock AS SELECT read_clock() AS value
+        """);
+    startNode("");
+    assertThat(node.query("SELECT value = now() FROM eu.clock")).matches("(?s)t|0A000 .*");
+  }
+
+  @Test
+  @ExpectedToFail(value = "a view has no row addresses", withExceptions = AssertionError.class)
+  void canScanAViewInPageRanges() throws IOException {
+    server.executeScript("eu", "CREATE VIEW all_parcels AS TABLE parcels");
+    startNode("");
+    Predicate<String> hasChunkedPlan =
+        table ->
+            IntStream.rangeClosed(1, 30)
+                .anyMatch(seed -> node.query("EXPLAIN TABLE " + table, seed).contains("ctid"));
+    checkState(hasChunkedPlan.test("eu.parcels"), "no random plan scans eu.parcels in page ranges");
+    assertThat(hasChunkedPlan).accepts("eu.all_parcels");
+  }
+
+  @Test
+  @IntermittentFailure("the source expects one outer row, and repeats the subquery for each")
+  void joinWithoutEqualityFinishesUnderStaleRowCounts() throws IOException {
+    server.executeScript(
+        "eu",
+        """
+        CREATE TABLE nations AS SELECT id, 'nation ' || id AS name FROM generate_series(0, 24) id;
+        CREATE TABLE suppliers AS SELECT id, id % 25 AS nation_id FROM generate_series(0, 1999) id;
+        CREATE TABLE stocks AS SELECT id / 4 AS part_id, id % 2000 AS supplier_id, (id % 997)::numeric AS value
+          FROM generate_series(1, 160000) id;
+        ALTER TABLE nations ADD PRIMARY KEY (id); ALTER TABLE suppliers ADD PRIMARY KEY (id);
+        CREATE INDEX ON stocks (supplier_id); ANALYZE;
+        UPDATE pg_class SET reltuples = reltuples / 100 WHERE relname IN ('suppliers', 'stocks')
+        """);
+    startNode("limits: {query_timeout_ms: 8000}\n");
+    String rows =
+        "FROM eu.stocks JOIN eu.suppliers s ON s.id = supplier_id JOIN eu.nations n ON n.id = nation_id WHERE name = 'nation 7'";
+    String sql =
+        "SELECT part_id, sum(value) %1$s GROUP BY 1 HAVING sum(value) > (SELECT sum(value) * 0.0001 %1$s) ORDER BY 2 DESC, 1"
+            .formatted(rows);
+    assertThat(node.query(sql)).matches("[\\d|; ]+");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a composite value travels as its output text",
+      withExceptions = AssertionError.class)
+  void keepsTheDeclarationOfAnXmlField() throws IOException {
+    String document = "<?xml version=\"1.0\" encoding=\"UTF-8\"?><a/>";
+    server.executeScript(
+        "eu",
+        "CREATE TYPE message AS (body xml); CREATE TABLE messages AS SELECT ROW('%s')::message AS message"
+            .formatted(document));
+    startNode("");
+    String expected;
+    try (PostgresConnection connection = server.openConnection("eu")) {
+      expected =
+          connection
+              .execute("SELECT (message).body::text FROM messages")
+              .getFirstRow()
+              .getString(0);
+    }
+    assertThat(node.query("SELECT (message).body::text FROM eu.messages")).isEqualTo(expected);
+  }
+
+  @Test
+  @IntermittentFailure("the gateway reconnects only every 2 s")
+  void returnedPartitionIsNotSkippedByADroppedConstraint() throws IOException {
+    startNode(PARTITIONED_TABLE);
+    awaitAnswer("SELECT count(*) FROM parcels", "2");
+    disconnectSource("us");
+    awaitAnswer("TABLE us.parcels", "(?s)\\w{5} .*");
+    server.executeScript("postgres", "ALTER DATABASE us ALLOW_CONNECTIONS true");
+    server.executeScript(
+        "us", "ALTER TABLE parcels DROP CONSTRAINT own; INSERT INTO parcels VALUES ('eu')");
+    assertThat(node.query("SELECT count(*) FROM parcels WHERE region = 'eu'")).isNotEqualTo("1");
+  }
+
+  @Test
+  @IntermittentFailure("any DDL voids a proof, and a new proof needs the table's lock")
+  void lockedPartitionIsSkippedAfterUnrelatedDdl() throws IOException {
+    startNode(PARTITIONED_TABLE + "limits: {query_timeout_ms: 5000}\n");
+    awaitAnswer("SELECT count(*) FROM parcels", "2");
+    try (PostgresConnection migration = server.openConnection("us")) {
+      migration.executeScript(
+          "BEGIN; ALTER TABLE parcels ADD note text; COMMIT; BEGIN; LOCK parcels");
+      assertThat(node.query("SELECT count(*) FROM parcels WHERE region = 'eu'")).isEqualTo("1");
+    }
+  }
+
+  private void startNode(String sections) throws IOException {
+    node = new TestNode(directory.resolve("node"), server, List.of("eu", "us"), sections);
+    awaitAnswer("SELECT count(*) FROM eu.parcels", "1");
+  }
+
+  /** A timeout is no {@link AssertionError}, so it cannot pass for the expected failure. */
+  private void awaitAnswer(String sql, String pattern) {
+    await()
+        .atMost(Duration.ofSeconds(90))
+        .until(() -> node.query(sql), answer -> answer.matches(pattern));
+  }
+
+  private void disconnectSource(String source) {
+    server.executeScript("postgres", "ALTER DATABASE %s ALLOW_CONNECTIONS false".formatted(source));
+    server.executeScript(
+        "postgres",
+        "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'reader' AND datname = '%s'"
+            .formatted(source));
+  }
+}

@@ -1,0 +1,188 @@
+package io.crosswind.server.source;
+
+import static io.crosswind.server.source.TestGateway.queryValue;
+import static io.crosswind.server.source.TestGateway.startTask;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.server.config.TestConfigs;
+import io.crosswind.server.node.TestCluster;
+import io.crosswind.server.postgres.TestPostgres;
+import io.crosswind.server.postgres.TestStandby;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Shows the known issues of snapshots and connections. */
+class OpenSourceBugsTest {
+  @TempDir Path directory;
+  private TestPostgres server;
+
+  @BeforeEach
+  void startServer(@TempDir Path serverDirectory) {
+    server = new TestPostgres(serverDirectory);
+    server.executeScript("postgres", "CREATE TABLE t AS SELECT generate_series(1, 100) AS a");
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the definition check reads only the source's own catalog",
+      withExceptions = AssertionError.class)
+  void losesNoRowsOfAForeignTableThatItsServerRewrites() throws IOException {
+    server.executeScript("postgres", "CREATE DATABASE remote");
+    server.executeScript(
+        "remote",
+        "CREATE TABLE first AS SELECT generate_series(1, 100) AS a; CREATE TABLE second AS TABLE first");
+    server.executeScript(
+        "postgres",
+        """
+        CREATE EXTENSION postgres_fdw;
+        CREATE SERVER remote FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%d', dbname 'remote');
+        CREATE USER MAPPING FOR PUBLIC SERVER remote OPTIONS (password_required 'false');
+        IMPORT FOREIGN SCHEMA public FROM SERVER remote INTO public
+        """
+            .formatted(server.getPort()));
+    try (var gateway =
+            new TestGateway(TestGateway.createConfig(directory, server.getPort(), 10), 1);
+        SnapshotLease lease = gateway.openSnapshot()) {
+      TableVersion second = gateway.readVersion("second");
+      queryValue(lease, "SELECT count(*) FROM public.first", gateway.readVersion("first"));
+      server.executeScript(
+          "remote", "BEGIN; TRUNCATE second; INSERT INTO second TABLE first; COMMIT");
+      try {
+        assertThat(queryValue(lease, "SELECT count(*) FROM public.second", second))
+            .isEqualTo("100");
+      } catch (QueryException failure) {
+        assertThat(failure.getError().kind()).isEqualTo(QueryError.Kind.TRANSIENT);
+      }
+    }
+  }
+
+  @Test
+  void rotatesTransactionsUnderOverlappingQueries() throws IOException {
+    assertThat(measureTransactionAgeSeconds(8)).isLessThan(10);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a single exporter cannot rotate", withExceptions = AssertionError.class)
+  void rotatesTransactionsUnderOverlappingQueriesWithFewConnections() throws IOException {
+    assertThat(measureTransactionAgeSeconds(7)).isLessThan(10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the gateway closes its connections after 10 s without a response",
+      withExceptions = AssertionError.class)
+  void statementSurvivesAServerThatRespondsLate() throws IOException {
+    try (var proxy = new TestProxy(server.getPort(), Duration.ZERO);
+        var gateway = new TestGateway(TestGateway.createConfig(directory, proxy.getPort(), 10), 1);
+        SnapshotLease lease = gateway.openSnapshot()) {
+      queryValue(lease, "SELECT 1");
+      proxy.holdResponses();
+      var rowCount = startTask(() -> queryValue(lease, "SELECT count(*) FROM public.t"));
+      rowCount.exceptionally(_ -> "").completeOnTimeout("", 30, TimeUnit.SECONDS).join();
+      proxy.releaseResponses();
+      assertThat(rowCount).succeedsWithin(Duration.ofSeconds(30)).isEqualTo("100");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a log position that was read at the primary proves a replica's lag",
+      withExceptions = AssertionError.class)
+  void readsAStreamingReplicaWhosePrimaryOnlyTheNodesCannotReach() throws Exception {
+    String source =
+        """
+        sources:
+          - {name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres',
+             replicas: [{name: copy, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres'}]}
+        """;
+    try (var standby = new TestStandby(server, "");
+        var proxy = new TestProxy(server.getPort(), Duration.ZERO);
+        TestCluster cluster =
+            TestCluster.startWithConfig(text ->
+                text.replace("sources:\n", source.formatted(proxy.getPort(), standby.getPort())));
+        Connection connection = cluster.connect(0, "root")) {
+      String sql = "SELECT count(*) FROM s.t";
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptions()
+          .until(() -> TestCluster.queryRows(connection, sql), List.of("100")::equals);
+      proxy.holdResponses();
+      Thread.sleep(Duration.ofSeconds(11));
+      standby.replicateScript("INSERT INTO t VALUES (0)");
+      assertThatCode(
+              () -> assertThat(TestCluster.queryRows(connection, sql)).containsExactly("101"))
+          .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a standby cannot count the log records that have not reached it",
+      withExceptions = AssertionError.class)
+  void standbyWithoutConfiguredPrimaryIsNotReadBehindAStalledStream() throws Exception {
+    String sections =
+        """
+        sources: [{name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres'}]
+        limits: {max_replica_lag_ms: 3000}
+        """;
+    try (var standby = new TestStandby(server, "");
+        var proxy = new TestProxy(server.getPort(), Duration.ZERO)) {
+      standby.executeSql(
+          "ALTER SYSTEM SET primary_conninfo = 'host=127.0.0.1 user=postgres port=%d'"
+              .formatted(proxy.getPort()));
+      standby.restartServer();
+      standby.replicateScript("INSERT INTO t VALUES (0)");
+      proxy.holdResponses();
+      server.executeScript("postgres", "INSERT INTO t VALUES (0)");
+      Thread.sleep(Duration.ofSeconds(6));
+      try (var gateway =
+              new TestGateway(
+                  TestConfigs.createConfig(directory, 1, sections.formatted(standby.getPort())),
+                  1);
+          SnapshotLease lease = gateway.openSnapshot()) {
+        assertThatThrownBy(() -> queryValue(lease, "SELECT count(*) FROM public.t"))
+            .hasMessageContaining("the limit is 3.0 s");
+      }
+    }
+  }
+
+  /** Returns the age of the oldest transaction after 12 s of leases that overlap without a gap. */
+  private long measureTransactionAgeSeconds(int maxConnections) throws IOException {
+    try (var gateway =
+        new TestGateway(TestGateway.createConfig(directory, server.getPort(), maxConnections), 1)) {
+      SnapshotLease lease = gateway.openSnapshot();
+      for (int index = 0; index < 24; index++) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+        SnapshotLease nextLease = gateway.openSnapshot();
+        queryValue(nextLease, "SELECT 1");
+        lease.close();
+        lease = nextLease;
+      }
+      try (var _ = lease) {
+        return server.queryLong(
+            "SELECT extract(epoch FROM now() - min(xact_start))::int FROM pg_stat_activity WHERE usename = 'reader'");
+      }
+    }
+  }
+}
