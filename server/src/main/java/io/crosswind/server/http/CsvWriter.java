@@ -91,6 +91,11 @@ final class CsvWriter {
         writeByte('"');
       }
       writeByte(bytes[index]);
+      if (isForSpreadsheet
+          && isSeparator(bytes[index])
+          && hasFormulaPrefix(bytes, skipPadding(bytes, index + 1, end), end)) {
+        writeByte('\'');
+      }
     }
     writeByte('"');
   }
@@ -103,6 +108,23 @@ final class CsvWriter {
         return true;
       }
     }
+    return hasFormulaPrefix(bytes, index, end);
+  }
+
+  /** A spreadsheet whose delimiter is the semicolon starts a cell here despite the quotes. */
+  private static boolean isSeparator(byte value) {
+    return value == ';' || value == '\n' || value == '\r';
+  }
+
+  private static int skipPadding(byte[] bytes, int start, int end) {
+    int index = start;
+    while (index < end && (bytes[index] == ' ' || bytes[index] == '\t' || bytes[index] == '"')) {
+      index++;
+    }
+    return index;
+  }
+
+  private static boolean hasFormulaPrefix(byte[] bytes, int index, int end) {
     if (index == end) {
       return false;
     }

@@ -45,6 +45,19 @@ class CsvExportTest {
   }
 
   @Test
+  void escapesFormulaAfterSemicolonOrLineBreakUnlessRawIsRequested() throws Exception {
+    try (var client = new ApiClient(TestCluster.getOpen(), 0, "ana", "")) {
+      String sql =
+          "SELECT E'a;=1+1;b-c;\"@d\\r\\n \uFF1D2\\n\\ne;' AS v FROM customers WHERE id = 1";
+      String path = client.waitForQuery(client.postSql(sql)) + "/results";
+      String expectedCsv = "\"v\"\r\n\"a;'=1+1;b-c;'\"\"@d\r\n' \uFF1D2\n\ne;\"\r\n";
+      assertThat(client.getPath(path + "?format=csv").body()).isEqualTo("\uFEFF" + expectedCsv);
+      assertThat(client.getPath(path + "?format=csv_raw").body())
+          .isEqualTo(expectedCsv.replace("'", ""));
+    }
+  }
+
+  @Test
   void sendsAllPagesInOneResponse() throws Exception {
     try (var client = new ApiClient(TestCluster.getOpen(), 0, "ana", "")) {
       String path =
