@@ -18,3 +18,7 @@ protocol has described the old columns by then.
 
 **Cost.** Those statements wait for one more commit of the log, and fail with 57P03 without a quorum. Other
 queries are unchanged. Not measured.
+
+The manual said that every query gets its ID after two round trips, which execution overlaps. For those statements this no
+longer holds: the read decides which definition is analyzed, so it precedes planning and execution. A current answer matters
+more than that latency, and docs/operations.md now states the exception.

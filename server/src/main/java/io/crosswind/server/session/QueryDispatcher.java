@@ -2,6 +2,8 @@ package io.crosswind.server.session;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -123,6 +125,7 @@ public final class QueryDispatcher {
 
   /** Returns the tables and views that the client may read, with their columns, as JSON. */
   public String describeTables(Client client) {
+    installLatestViews();
     return evaluator.describeTables(accessControl.getUser(client).name(), createDefaultSettings());
   }
 
@@ -172,6 +175,13 @@ public final class QueryDispatcher {
       long receivedNanos) {
     QueryRequest request =
         session.createRequest(client, query, context, parameterValues, receivedNanos);
+    if (config.get().limits().maxEstimateMs() > 0
+        && !query.tables().isEmpty()
+        && !request.options().assumedConditions().isEmpty()) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "crosswind.assumed_conditions changes the estimate, so it cannot be used while limits.max_estimate_ms is set");
+    }
     return session.skipsUnreachablePartitions()
         ? new QueryRequest(
             request

@@ -52,6 +52,20 @@ class QueryPolicyTest {
   }
 
   @Test
+  void refusesAssumedConditionsUnderEstimateLimit() throws SQLException {
+    try (Connection connection = cluster.connect(0, "ana");
+        var statement = connection.createStatement()) {
+      statement.execute(
+          "SET crosswind.assumed_conditions = '{\"servers\": [{\"after_ms\": 0, \"name\": \"sales\", \"slowdown\": 1}], \"links\": []}'");
+      assertThatThrownBy(() -> queryRows(connection, "SELECT count(*) FROM events"))
+          .hasMessageContainingAll("crosswind.assumed_conditions", "limits.max_estimate_ms");
+
+      statement.execute("RESET crosswind.assumed_conditions");
+      assertThat(queryRows(connection, "SELECT count(*) FROM events")).containsExactly("2");
+    }
+  }
+
+  @Test
   void reportsSourceTimeByUser() throws Exception {
     try (Connection connection = cluster.connect(0, "sleeper");
         var client = new ApiClient(cluster, 0, "sleeper", "")) {

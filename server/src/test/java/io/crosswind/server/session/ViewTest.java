@@ -213,6 +213,19 @@ class ViewTest {
   }
 
   @Test
+  void listsCommittedViewOverHttpOnOtherNodeAtOnce() throws Exception {
+    try (Connection writer = CLUSTER.connect(0, "root");
+        var reader = new ApiClient(CLUSTER, 1, "root", TestCluster.PASSWORD)) {
+      for (int round = 0; round < 10; round++) {
+        executeSql(writer, "CREATE VIEW team_listed AS SELECT 1");
+        assertThat(reader.getPath("/v1/tables").body()).contains("team_listed");
+        executeSql(writer, "DROP VIEW team_listed");
+        assertThat(reader.getPath("/v1/tables").body()).doesNotContain("team_listed");
+      }
+    }
+  }
+
+  @Test
   void keepsRowTypeOfViewWhenAnotherIsReplaced() throws SQLException {
     try (Connection root = CLUSTER.connect(0, "root")) {
       executeSql(root, "CREATE VIEW team_older AS SELECT 1 AS n");
