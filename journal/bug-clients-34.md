@@ -1,15 +1,21 @@
-# clients-34: a saved view binds an enum label by name (open)
+# clients-34: a saved view binds an enum label by name (now an error; partly open)
 
 An independent test of the fixes to views and temporary tables found it. After a source renamed `new` to
 `confirmed` and added another `new`, a view with `status = 'new'` returned the rows of the new label. A
-temporary copy of the table keeps the old names too.
+temporary copy of the table kept the old names too.
 
 **Cause.** Views and temporary tables store labels as text, and PostgreSQL stores their OIDs.
 
-**Fix.** None yet. Comparing the list of labels with that at the view's creation was considered and not built:
-a rename followed by `ADD VALUE` can give the same list as a plain `ADD VALUE`. A fix needs each source's
-label OIDs in the import and in the saved view. The manual states that views bind by name.
+**Fix.** The import reads each label's OID. A view records the OIDs of the labels in its literals, and a temporary table
+those of its columns' enums. If a recorded label has another name, and its old name is still a label, the view or table
+fails with 55000 until it is replaced. Comparing lists of labels cannot do this: a rename followed by `ADD VALUE` can give
+the same list as a plain `ADD VALUE`.
 
-**Test.** `SessionEquivalenceTest#viewFollowsRenamedEnumLabel`, which is expected to fail.
+**Open.** PostgreSQL follows the rename. That was not built, because a restored dump may give an OID to another label, and
+following it would be a new wrong answer. From the code, these still bind by name: a view that 0.2.0 saved, a label added
+after the temporary table's definition, and an enum whose first source has changed or has recreated the type.
 
-**Cost.** None.
+**Test.** `SessionEquivalenceTest#neverReadsEnumLabelThatReusesName`. `viewFollowsRenamedEnumLabel` and
+`temporaryTableFollowsRenamedEnumLabel` are expected to fail.
+
+**Cost.** Imported types, saved views and logged queries have one more field, and DDL makes one more local lookup. Not measured.

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     lacks, so that a cast to it cannot be evaluated
  * @param casts those with string types and to {@code json}, each of which a source defines in place
  *     of the automatic one that a node would use
+ * @param labelsById an enum's labels at the first source that has the type, by an ID that RENAME
+ *     VALUE does not change
  */
 public record UserType(
     String name,
@@ -29,10 +31,23 @@ public record UserType(
     List<String> labels,
     @Nullable String extension,
     boolean hasOmittedConstraint,
-    Set<Cast> casts) {
+    Set<Cast> casts,
+    Map<String, String> labelsById) {
 
   /** A cast to {@code otherType} if {@code isOutput}, and otherwise from it. */
   public record Cast(String otherType, boolean isOutput) {}
+
+  /** Creates a type without label IDs. */
+  public UserType(
+      String name,
+      String definition,
+      Map<String, String> sourceNames,
+      List<String> labels,
+      @Nullable String extension,
+      boolean hasOmittedConstraint,
+      Set<Cast> casts) {
+    this(name, definition, sourceNames, labels, extension, hasOmittedConstraint, casts, Map.of());
+  }
 
   /** Creates a type that is replaced, never altered, when its definition changes. */
   public UserType(String name, String definition, Map<String, String> sourceNames) {

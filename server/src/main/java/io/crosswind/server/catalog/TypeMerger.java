@@ -172,6 +172,14 @@ final class TypeMerger {
       return name;
     }
 
+    private Map<String, String> mapLabelsById(SourceSchema.Type type) {
+      Map<String, String> labelsById = new TreeMap<>();
+      for (int index = 0; index < type.labelIds().size(); index++) {
+        labelsById.put(source + "." + type.labelIds().get(index), type.labels().get(index));
+      }
+      return labelsById;
+    }
+
     private String mergeDefinedType(SourceSchema.Type type) {
       List<ValueType> memberTypes =
           type.members().stream().map(member -> translateType(member.type())).toList();
@@ -205,7 +213,8 @@ final class TypeMerger {
                         labels,
                         null,
                         type.hasOmittedConstraint(),
-                        new LinkedHashSet<>()));
+                        new LinkedHashSet<>(),
+                        mapLabelsById(type)));
         if (merged.definition().equals(definition)
             && merged.hasOmittedConstraint() == type.hasOmittedConstraint()
             && !logicalNames.containsValue(name)) {

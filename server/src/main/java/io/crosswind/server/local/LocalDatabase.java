@@ -251,7 +251,8 @@ public final class LocalDatabase implements AutoCloseable {
                     connection,
                     () -> {
                       createOverlay(current, connection, context);
-                      return createViewEditor(connection).defineView(name, columns, sql, settings);
+                      return createViewEditor(connection)
+                          .defineView(name, columns, sql, settings, current.schema.catalog());
                     })));
   }
 

@@ -212,6 +212,7 @@ final class SchemaInstaller {
   private void commitView(ViewEditor editor, ViewDefinition definition, LogicalSchema schema) {
     TableName name = ViewEditor.qualifyName(definition.name());
     SessionSettings settings = editor.getSettings(definition);
+    EnumLabelBindings.checkLabels(definition, schema.catalog());
     editor.connection().execute("BEGIN");
     String sql = editor.adaptToInputs(definition);
     AnalyzedQuery query =

@@ -49,6 +49,13 @@ final class SchemaOverlay {
       "SELECT attname, atttypid, attcollation FROM pg_attribute JOIN pg_type t ON attrelid = typrelid"
           + " WHERE t.oid = $1 AND attnum > 0 ORDER BY attnum";
 
+  private static final String BASE_ARRAY_SQL =
+      """
+      WITH RECURSIVE base (id) AS (
+        SELECT to_regtype($1)::oid UNION SELECT typbasetype FROM pg_type JOIN base ON oid = id)
+      SELECT format_type(id, -1) FROM base JOIN pg_type ON oid = id WHERE typcategory = 'A' AND typtype = 'b'\
+      """;
+
   private final QueryAnalyzer analyzer;
   private final ViewEditor editor;
   private final LogicalSchema schema;
@@ -160,6 +167,7 @@ final class SchemaOverlay {
     long targetOid = context.isInsert() ? statement.tree().findTargetOid() : 0;
     temporaryTables.forEach((oid, table) -> {
       if (statement.tree().countReferences(oid) > (oid == targetOid ? 1 : 0)) {
+        EnumLabelBindings.checkLabels(table, schema.catalog());
         AnalyzedQuery rows = analyzeRows(table, typeOids.size());
         schema
             .views()
@@ -178,7 +186,9 @@ final class SchemaOverlay {
         query.nextVariableId(),
         context.isInsert()
             ? query.relation().columns().stream()
-                .map(column -> new ResultColumn("?column?", column.type(), 0, (short) -1, -1))
+                .map(column ->
+                    new ResultColumn(
+                        "?column?", removeArrayConstraints(column.type()), 0, (short) -1, -1))
                 .toList()
             : query.columns(),
         typeOids,
@@ -189,6 +199,17 @@ final class SchemaOverlay {
             .toList(),
         query.catalog(),
         readTables);
+  }
+
+  /**
+   * Returns an array type without its domain and modifier, and any other {@code type} unchanged.
+   * The rows to insert are cast to it explicitly, which must not truncate their elements.
+   */
+  private ValueType removeArrayConstraints(ValueType type) {
+    return editor.queryCatalog(BASE_ARRAY_SQL, type.name()).stream()
+        .map(row -> new ValueType(row.getString(0), type.collation()))
+        .findFirst()
+        .orElse(type);
   }
 
   private void createAfterInputs(TableName name, Map<TableName, ViewDefinition> definitions) {
@@ -203,6 +224,7 @@ final class SchemaOverlay {
         .forEach(input -> createAfterInputs(input.name(), definitions));
     editor.connection().execute("SAVEPOINT creation");
     try {
+      EnumLabelBindings.checkLabels(view, schema.catalog());
       String sql = editor.adaptToInputs(view);
       editor.createOrReplaceView(view.name(), List.of(), sql, editor.getSettings(view));
       registerRelation(name);
@@ -276,6 +298,10 @@ final class SchemaOverlay {
                 new LogicalSchema.View(
                     view.definition(), analyzer.translateStatement(body, schema)));
       }
+    }
+    if (isInsert) {
+      // The returned tree lacks some casts to domains.
+      schema.inexactConstructs().checkTree(statement.tree());
     }
     return new ParsedStatement(
         sql,

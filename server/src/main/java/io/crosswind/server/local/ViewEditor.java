@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
@@ -103,16 +104,18 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
    * Otherwise it has {@code sql} and {@code settings}.
    */
   ViewDefinition defineView(
-      String name, List<String> columns, String sql, SessionSettings settings) {
+      String name, List<String> columns, String sql, SessionSettings settings, Catalog catalog) {
     List<String> expectedNames = listResolvedNames(sql, settings);
     createOrReplaceView(name, columns, sql, settings);
     String quotedName = SqlText.quoteTableName(qualifyName(name));
     List<ViewDefinition.Input> inputs = readInputs(name);
     String deparsedSql = deparseView(quotedName);
+    Map<String, String> enumLabels =
+        EnumLabelBindings.readViewLabels(this, quotedName, deparsedSql, catalog);
     connection.execute("SAVEPOINT comparison");
     try {
       if (listResolvedNames(deparsedSql, defaultSettings).equals(expectedNames)) {
-        return new ViewDefinition(name, deparsedSql, inputs, null);
+        return new ViewDefinition(name, deparsedSql, inputs, null, enumLabels);
       }
     } catch (QueryException failure) {
       if (!failure.getError().sqlState().startsWith("42")) {
@@ -132,7 +135,8 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
             ? sql
             : "SELECT * FROM (%s\n) saved %s".formatted(sql, formatColumnList(columns)),
         inputs,
-        settings);
+        settings,
+        enumLabels);
   }
 
   /**

@@ -26,9 +26,16 @@ public record QueryContext(
   public static final QueryContext EMPTY =
       new QueryContext(List.of(), List.of(), List.of(), false, Map.of(), List.of());
 
-  /** A temporary table. Each of {@code types} includes its COLLATE clause. */
+  /**
+   * A temporary table. Each of {@code types} includes its COLLATE clause. {@code enumLabels} has,
+   * by ID, the labels that its enums had when it was last defined.
+   */
   public record TableDefinition(
-      String name, List<String> columns, List<String> types, List<String> primaryKey) {
+      String name,
+      List<String> columns,
+      List<String> types,
+      List<String> primaryKey,
+      Map<String, String> enumLabels) {
     /**
      * Returns a query for rows that are passed as one text array parameter for each of {@code
      * types}.

@@ -8,6 +8,8 @@ import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Template;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.analysis.SystemRelations;
 import io.crosswind.server.analysis.TreeTranslator;
@@ -49,6 +51,8 @@ final class CatalogRewriter {
 
   private static final Pattern TABLE_STATISTICS =
       Pattern.compile("pg_catalog\\.pg_stat(io|_xact)?_(all|user)_(tables|indexes)");
+  private static final Pattern SIZE_FUNCTION =
+      Pattern.compile("pg_(relation|total_relation|table|indexes|database|tablespace)_size");
   private static final Set<String> COMMENT_FUNCTIONS = Set.of("obj_description", "col_description");
 
   /** By catalog relation, the OID of the table or index that a row describes. */
@@ -139,7 +143,24 @@ final class CatalogRewriter {
           List.of(),
           type);
     }
+    if (node instanceof Call call && SIZE_FUNCTION.matcher(call.routine().name()).matches()) {
+      return rewriteSizeCall(call);
+    }
     return SystemRelations.findName(node).map(name -> rewriteReference(node, name)).orElse(node);
+  }
+
+  /**
+   * The private PostgreSQL's tables are empty. A computed argument gives NULL instead of an error,
+   * because the table listings of psql and browsing tools have such calls.
+   */
+  private static Scalar rewriteSizeCall(Call call) {
+    if (call.arguments().getFirst() instanceof Constant) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "function %s is not supported: the sources store the data; call it in a view at the source"
+              .formatted(call.routine().name()));
+    }
+    return new Constant(null, call.type());
   }
 
   private Scalar rewriteReference(Scalar reference, String name) {

@@ -7,6 +7,7 @@ import com.google.common.primitives.Bytes;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.ValueType;
@@ -303,6 +304,10 @@ public final class LocalEvaluator {
             context == null
                 ? database.runAndRollBack(token, action)
                 : database.runAsUser(context, user, token, action));
+  }
+
+  Catalog getCatalog() {
+    return database.getCatalog();
   }
 
   /**

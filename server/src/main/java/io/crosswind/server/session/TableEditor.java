@@ -3,10 +3,12 @@ package io.crosswind.server.session;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.local.EnumLabelBindings;
 import io.crosswind.server.local.LocalSettings;
 import io.crosswind.server.local.PipelineExecutor;
 import io.crosswind.server.postgres.ArrayLiterals;
@@ -136,6 +138,7 @@ record TableEditor(
 
     otherTables.listDefinitions().forEach(definition -> commands.add(Command.of(definition)));
     commands.addAll(loadTable(table));
+    Catalog catalog = evaluator.getCatalog();
     TemporaryTable changed =
         evaluator.runAndRollBack(
             likeContext,
@@ -145,7 +148,9 @@ record TableEditor(
             pipeline -> {
               executeClientCommands(commands, List.of(Command.of(sql)), pipeline);
               return readTable(
-                  TemporaryTableSchema.readSchema(newName, pipeline), table.onCommit(), pipeline);
+                  TemporaryTableSchema.readSchema(newName, pipeline, catalog),
+                  table.onCommit(),
+                  pipeline);
             });
     checkRestorable(changed);
     return changed;
@@ -196,6 +201,7 @@ record TableEditor(
   /** Returns the commands that restore {@code table}, and then apply the session's settings. */
   private List<Command> loadTable(TemporaryTable table) {
     TemporaryTableSchema schema = table.schema();
+    EnumLabelBindings.checkLabels(schema.definition(), evaluator.getCatalog());
     List<Command> commands = new ArrayList<>(List.of(createDefinitionSettings()));
     schema.creationStatements().forEach(sql -> commands.add(Command.of(sql)));
     if (table.rows().byteCount() > 0) {

@@ -2,7 +2,9 @@ package io.crosswind.server.session;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SqlText;
+import io.crosswind.server.local.EnumLabelBindings;
 import io.crosswind.server.local.LocalSettings;
 import io.crosswind.server.local.PipelineExecutor;
 import io.crosswind.server.postgres.Command;
@@ -10,6 +12,7 @@ import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.query.QueryContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -76,7 +79,7 @@ record TemporaryTableSchema(
 
   static TemporaryTableSchema createUndefined(String name) {
     return new TemporaryTableSchema(
-        new QueryContext.TableDefinition(name, List.of(), List.of(), List.of()),
+        new QueryContext.TableDefinition(name, List.of(), List.of(), List.of(), Map.of()),
         List.of(),
         List.of(),
         List.of(),
@@ -85,7 +88,7 @@ record TemporaryTableSchema(
   }
 
   /** Reads the table {@code name} through {@code pipeline}, which must print portable values. */
-  static TemporaryTableSchema readSchema(String name, PipelineExecutor pipeline) {
+  static TemporaryTableSchema readSchema(String name, PipelineExecutor pipeline, Catalog catalog) {
     String table = TemporaryTable.formatSqlName(name);
     List<CommandResult> results =
         pipeline.executePipeline(
@@ -117,7 +120,11 @@ record TemporaryTableSchema(
     }
     return new TemporaryTableSchema(
         new QueryContext.TableDefinition(
-            name, listValues(columns, 0), listValues(columns, 1), listFlaggedColumns(columns, 4)),
+            name,
+            listValues(columns, 0),
+            listValues(columns, 1),
+            listFlaggedColumns(columns, 4),
+            EnumLabelBindings.readTableLabels(pipeline, table, catalog)),
         creationStatements,
         listValues(results.get(2).getRows(), 0),
         listFlaggedColumns(columns, 3),

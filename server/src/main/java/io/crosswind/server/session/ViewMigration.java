@@ -56,7 +56,8 @@ final class ViewMigration {
                       0,
                       savedViewSelector.apply(inputs),
                       inputs,
-                      null);
+                      null,
+                      Map.of());
               migratedViews.put(view, migrated);
               unsavedViews.add(migrated);
             });

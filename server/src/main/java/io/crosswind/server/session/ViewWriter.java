@@ -132,7 +132,8 @@ record ViewWriter(
             SavedView.ABSENT_VERSION,
             inputNames,
             definition.inputs(),
-            definition.settings()));
+            definition.settings(),
+            definition.enumLabels()));
   }
 
   private PendingViews dropViews(

@@ -32,6 +32,17 @@ final class WriteParser {
   private static final Set<String> QUERY_KEYWORDS =
       Sets.union(Set.of("select", "table"), USER_KEYWORDS);
 
+  /** The parameters that have the session's values while {@link TableEditor} runs a statement. */
+  private static final Set<String> APPLIED_PARAMETERS =
+      Set.of(
+          "timezone",
+          "datestyle",
+          "intervalstyle",
+          "extra_float_digits",
+          "bytea_output",
+          "search_path",
+          "application_name");
+
   private final SqlFragment text;
   private final TokenCursor tokens;
   private final String keyword;
@@ -94,6 +105,7 @@ final class WriteParser {
   Statement parseCopyFrom(List<String> nameParts, int columnCount) {
     requireTokens("stdin");
     checkFunctions();
+    checkParameterReads(SqlLexer.tokenizeSql(text.sql()));
     boolean isBinary =
         readRemainingTokens().stream().anyMatch(token -> token.value().equals("binary"));
     return new Statement.CopyFrom(toName(nameParts), columnCount, isBinary, text);
@@ -124,6 +136,7 @@ final class WriteParser {
     if (!tokens.acceptTokens("as")) {
       tokens.expectEnd();
       checkFunctions();
+      checkParameterReads(SqlLexer.tokenizeSql(text.sql()));
       return new Statement.CreateTable(table, text);
     }
     SqlFragment query = tokens.readRemainder();
@@ -165,7 +178,9 @@ final class WriteParser {
     checkAbsent(conflictTokens, QUERY_KEYWORDS);
     checkAbsent(columns == null ? List.of() : SqlLexer.tokenizeSql(columns.sql()), QUERY_KEYWORDS);
     checkFunctions();
-    if (sourceTokens.stream().noneMatch(WriteParser::isQueryKeyword)) {
+    checkParameterReads(conflictTokens);
+    if (sourceTokens.stream().noneMatch(WriteParser::isQueryKeyword)
+        && !readsUnappliedParameter(sourceTokens)) {
       return new Statement.ChangeTable("INSERT", table, text);
     }
     var _ = parseColumns(columns);
@@ -231,6 +246,31 @@ final class WriteParser {
     checkExtractFields(allTokens);
   }
 
+  private static void checkParameterReads(List<SqlToken> allTokens) {
+    if (readsUnappliedParameter(allTokens)) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "outside a query or the rows of an INSERT, the argument of current_setting must be one of the literals "
+              + APPLIED_PARAMETERS.stream().sorted().toList());
+    }
+  }
+
+  private static boolean readsUnappliedParameter(List<SqlToken> allTokens) {
+    for (int index = 0; index + 3 < allTokens.size(); index++) {
+      SqlToken function = allTokens.get(index);
+      SqlToken argument = allTokens.get(index + 2);
+      if (function.isIdentifier()
+          && function.value().equals("current_setting")
+          && allTokens.get(index + 1).matches("(")
+          && !(argument.kind() == SqlToken.Kind.STRING
+              && APPLIED_PARAMETERS.contains(Ascii.toLowerCase(argument.value()))
+              && Stream.of(")", ",").anyMatch(allTokens.get(index + 3)::matches))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Definitions are deparsed, and PostgreSQL 15 prints the field of EXTRACT without quotes. */
   private static void checkExtractFields(List<SqlToken> allTokens) {
     for (int index = 0; index + 3 < allTokens.size(); index++) {
@@ -273,6 +313,7 @@ final class WriteParser {
     checkFunctions();
     List<SqlToken> remainingTokens = readRemainingTokens();
     checkAbsent(remainingTokens, QUERY_KEYWORDS);
+    checkParameterReads(remainingTokens);
     if (command.equals("UPDATE") || command.equals("DELETE")) {
       checkAbsent(listClauseTokens(remainingTokens), Set.of("from", "using"));
     }

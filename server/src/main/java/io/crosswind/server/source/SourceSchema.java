@@ -65,6 +65,7 @@ public record SourceSchema(
    * @param hasJsonCast whether {@code to_json} calls a cast instead of quoting the value's text
    * @param localeConstraints those of {@code constraints} that depend on the encoding or locale
    * @param casts see {@link UserType#casts}
+   * @param labelIds for each of {@code labels}, an ID that RENAME VALUE does not change
    */
   public record Type(
       String name,
@@ -77,11 +78,13 @@ public record SourceSchema(
       @Nullable String extension,
       boolean hasJsonCast,
       List<String> localeConstraints,
-      List<UserType.Cast> casts) {
-    /** A stored type may lack the last two components. */
+      List<UserType.Cast> casts,
+      List<String> labelIds) {
+    /** A stored type may lack the last three components. */
     public Type {
       localeConstraints = Objects.requireNonNullElse(localeConstraints, List.of());
       casts = Objects.requireNonNullElse(casts, List.of());
+      labelIds = Objects.requireNonNullElse(labelIds, List.of());
     }
 
     private Type omitLocaleConstraints() {
@@ -98,7 +101,8 @@ public record SourceSchema(
               extension,
               hasJsonCast,
               List.of(),
-              casts);
+              casts,
+              labelIds);
     }
   }
 

@@ -4,6 +4,8 @@ CREATE EXTENSION citext; CREATE EXTENSION isn;
 CREATE DOMAIN positive AS int CHECK (VALUE > 0);
 CREATE TABLE staff (id positive, name text COLLATE "en-x-icu", department citext, book isbn13);
 INSERT INTO staff VALUES (1, 'alpha', 'Fleet'), (2, 'Beta', 'fleet'), (3, 'zed', 'Executive');
+CREATE DOMAIN short_codes AS varchar(3)[]; CREATE DOMAIN nested_codes AS short_codes; CREATE DOMAIN bit_pairs AS bit(2)[];
+CREATE TABLE coded (codes short_codes, nested nested_codes, bits bit_pairs);
 CREATE TABLE shipments (id int PRIMARY KEY, order_id int, cost int);
 CREATE TABLE invoices (id int, order_id int, net int);
 CREATE TABLE refunds (legacy int, order_id int, gross int, fee int);
@@ -287,4 +289,40 @@ FETCH batch
 SET extra_float_digits = -3
 CREATE TEMP TABLE t AS SELECT id::text, id / 3::float8 AS third FROM customers WHERE id = 1
 SET extra_float_digits = 1
+TABLE t
+
+-- An assignment to a domain over an array checks the length of its elements.
+CREATE TEMP TABLE t (codes short_codes, nested nested_codes, bits bit_pairs, plain varchar(3)[], padded char(3)[])
+INSERT INTO t VALUES ('{alpha}') -- 22001
+INSERT INTO t (plain) VALUES ((SELECT array_agg(name) FROM staff)), ('{a}') -- 22001
+INSERT INTO t VALUES ((SELECT array_agg(name) FROM staff)), ('{a}') -- 22001
+INSERT INTO t (padded, bits) VALUES ((SELECT ARRAY[max(name)] FROM staff), '{10}'), ('{a}', '{01}')
+INSERT INTO t SELECT ARRAY[name] FROM staff -- 22001
+INSERT INTO t SELECT '{alpha}' -- 22001
+INSERT INTO t VALUES ((SELECT ARRAY['alpha'])), ('{a}') -- 22001
+INSERT INTO t VALUES ('{a}'::short_codes), ((SELECT ARRAY['alpha'])) -- 22001
+INSERT INTO t (nested) SELECT ARRAY[name::varchar] FROM staff -- 22001
+INSERT INTO t (bits) SELECT ARRAY[B'101'] -- 22026
+INSERT INTO t SELECT ARRAY[name], ARRAY[name], ARRAY[B'10'] FROM staff WHERE id = 3
+INSERT INTO t SELECT ARRAY[name]::short_codes FROM staff WHERE id = 1
+INSERT INTO t VALUES ((SELECT ARRAY['ab    '])), (NULL)
+TABLE t
+
+-- A write stores the session's schema.
+CREATE TEMP TABLE t (a text)
+INSERT INTO t VALUES (current_schema), (current_schemas(false))
+SET search_path = missing, information_schema, public
+INSERT INTO t VALUES (current_schema), (current_schema()), (current_setting('search_path'))
+TABLE t
+
+-- A write stores the session's settings.
+SET statement_timeout = '77s'
+SET work_mem = '5MB'
+SET TimeZone = 'Asia/Tokyo'
+SET extra_float_digits = 2
+SET DateStyle = 'ISO, DMY'
+CREATE TEMP TABLE t (a text, b text DEFAULT current_setting('TimeZone'))
+INSERT INTO t VALUES (current_setting('extra_float_digits'), DEFAULT), (current_setting('DateStyle'), current_setting('IntervalStyle'))
+INSERT INTO t VALUES (current_setting('statement_timeout')), (pg_catalog.current_setting('work_' || 'mem'))
+UPDATE t SET b = b || current_setting('bytea_output', true)
 TABLE t

@@ -263,6 +263,8 @@ final class SchemaQueries {
           THEN 'RANGE' ELSE 'OPAQUE' END,
         'labels', ARRAY(
           SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
+        'labelIds', ARRAY(
+          SELECT concat(enumtypid, '.', oid) FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
         'members', ARRAY(SELECT %2$s FROM (SELECT *, false AS attnotnull, ''::text AS attgenerated FROM part) AS a
           WHERE a.id = t.oid ORDER BY a.attnum),
         'constraints', coalesce(checks.clauses, '{}'),

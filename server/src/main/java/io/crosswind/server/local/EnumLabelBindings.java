@@ -1,0 +1,109 @@
+package io.crosswind.server.local;
+
+import com.google.common.base.CharMatcher;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.UserType;
+import io.crosswind.server.lexer.SqlLexer;
+import io.crosswind.server.lexer.SqlToken;
+import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.query.QueryContext;
+import io.crosswind.server.query.ViewDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Detects that a name in a saved view's text or a temporary table now belongs to another enum
+ * label.
+ */
+public final class EnumLabelBindings {
+  /** Array, range and composite literals escape with these characters. */
+  private static final CharMatcher ESCAPE_CHARACTERS = CharMatcher.anyOf("\"\\");
+
+  /** The types that a subquery returns, and the types that those consist of. */
+  private static final String TYPES_SQL =
+      """
+      WITH RECURSIVE used (id) AS (
+        %s
+        UNION SELECT unnest(ARRAY[typelem, typbasetype]
+            || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid)
+            || ARRAY(SELECT rngsubtype FROM pg_range WHERE id IN (rngtypid, rngmultitypid)))
+          FROM used JOIN pg_type ON oid = id)
+      SELECT concat(typnamespace::regnamespace, '.', quote_ident(typname)) FROM used JOIN pg_type ON oid = id\
+      """;
+
+  private static final String VIEW_TYPES_SQL =
+      TYPES_SQL.formatted(
+          "SELECT refobjid FROM pg_rewrite r JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid"
+              + " WHERE ev_class = to_regclass($1) AND refclassid = 'pg_type'::regclass");
+  private static final String COLUMN_TYPES_SQL =
+      TYPES_SQL.formatted("SELECT atttypid FROM pg_attribute WHERE attrelid = to_regclass($1)");
+
+  private EnumLabelBindings() {}
+
+  /** Returns, by ID, the labels that the literals of the view {@code quotedName} may contain. */
+  static Map<String, String> readViewLabels(
+      ViewEditor editor, String quotedName, String deparsedSql, Catalog catalog) {
+    String literals =
+        SqlLexer.tokenizeSql(deparsedSql).stream()
+            .filter(token -> token.kind() == SqlToken.Kind.STRING)
+            .map(token -> ESCAPE_CHARACTERS.removeFrom(token.value()))
+            .collect(Collectors.joining("\""));
+    Map<String, String> labelsById =
+        collectLabels(editor.queryCatalog(VIEW_TYPES_SQL, quotedName), catalog);
+    labelsById.values().removeIf(label -> !literals.contains(ESCAPE_CHARACTERS.removeFrom(label)));
+    return labelsById;
+  }
+
+  /** Returns, by ID, all labels of the enums in the columns of the table {@code quotedName}. */
+  public static Map<String, String> readTableLabels(
+      PipelineExecutor pipeline, String quotedName, Catalog catalog) {
+    return collectLabels(
+        pipeline
+            .executePipeline(List.of(Command.of(COLUMN_TYPES_SQL, quotedName)))
+            .getFirst()
+            .getRows(),
+        catalog);
+  }
+
+  /** Throws SQLSTATE 55000 if a label of {@code view} was renamed, and another has its name. */
+  static void checkLabels(ViewDefinition view, Catalog catalog) {
+    checkLabels(view.enumLabels(), catalog, "replace the view");
+  }
+
+  /** Throws SQLSTATE 55000 if a label of {@code table} was renamed, and another has its name. */
+  public static void checkLabels(QueryContext.TableDefinition table, Catalog catalog) {
+    checkLabels(
+        table.enumLabels(),
+        catalog,
+        "drop temporary table \"%s\" and create it again".formatted(table.name()));
+  }
+
+  private static void checkLabels(Map<String, String> savedLabels, Catalog catalog, String hint) {
+    savedLabels.forEach((id, savedLabel) -> {
+      for (UserType type : catalog.userTypes()) {
+        String currentLabel = type.labelsById().getOrDefault(id, savedLabel);
+        if (!currentLabel.equals(savedLabel) && type.labels().contains(savedLabel)) {
+          throw new QueryException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "a label of enum %s was renamed, and another label has its name now; %s"
+                  .formatted(type.name(), hint));
+        }
+      }
+    });
+  }
+
+  private static Map<String, String> collectLabels(
+      List<CommandResult.Row> typeRows, Catalog catalog) {
+    List<String> typeNames = typeRows.stream().map(row -> row.getString(0)).toList();
+    Map<String, String> labelsById = new TreeMap<>();
+    catalog.userTypes().stream()
+        .filter(type -> typeNames.contains(type.name()))
+        .forEach(type -> labelsById.putAll(type.labelsById()));
+    return labelsById;
+  }
+}
