@@ -10,4 +10,4 @@
 
 **Test.** `StageExecutionTest.rowsWiderThanAPageSurviveTables`.
 
-**Cost.** Such columns have no statistics and no index. It concerns inputs of over 246 columns, or 123 of `name` or user-defined types; not measured.
+**Cost.** Such columns have no statistics. It concerns inputs of over 246 columns of variable size, or 123 of `name` or user-defined types; not measured.

@@ -1,8 +1,8 @@
-# overload-11: after a node crash, a range join ran as a nested loop
+# overload-11, history-31: after a node crash, a range join ran as a nested loop
 
 **Found by** an independent test of the fixes for overload.
 
-**How it showed.** A join of 3 s with `BETWEEN` reached its timeout after its coordinator was killed. The fix of engine-2 had caused this.
+**How it showed.** A join of 3 s with `BETWEEN` reached its timeout after its coordinator was killed, and so did a sliding `max`. The fix of engine-2 had caused this.
 
 **Cause.** Every large stage moved to the private PostgreSQL, which has no range join.
 

@@ -129,7 +129,7 @@ final class CoordinatorQueue {
   }
 
   private void sampleDuringOverload() {
-    double mean = 0;
+    double mean = 1;
     while (controller.isOverloaded()) {
       long startNanos = System.nanoTime();
       Uninterruptibles.sleepUninterruptibly(SAMPLE_INTERVAL);

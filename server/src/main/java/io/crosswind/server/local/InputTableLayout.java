@@ -13,13 +13,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * The columns of the table that holds a stage's input of {@code types}. A stored row must fit into
- * a page, and PostgreSQL moves only large values out of line. The later columns of a wide input are
- * therefore stored together, in arrays of text.
+ * The columns of the table that holds a stage's input. A stored row must fit into a page, and
+ * PostgreSQL moves only large values out of line. The later columns of a wide input are therefore
+ * stored together, in arrays of text.
  */
-record InputTableLayout(List<ValueType> types) {
+final class InputTableLayout {
   private static final int MAX_ROW_BYTE_COUNT = 7_900;
 
   /** Includes alignment. Only {@code name} can be larger. */
@@ -32,18 +34,45 @@ record InputTableLayout(List<ValueType> types) {
 
   private static final int COLUMNS_PER_ARRAY = 16;
 
+  private final List<ValueType> types;
+
+  /**
+   * The input's column indexes in the table's order, of which {@link #plainCount} are not packed.
+   */
+  private final List<Integer> storedOrder;
+
+  private final int plainCount;
+
+  /** Each of {@code lookupColumns} is to be indexed, and therefore is not packed. */
+  InputTableLayout(List<ValueType> types, List<List<Integer>> lookupColumns) {
+    this.types = types;
+    boolean isPacked =
+        types.stream().mapToInt(InputTableLayout::getMaxInlineByteCount).sum() > MAX_ROW_BYTE_COUNT;
+    plainCount = isPacked ? PLAIN_COLUMN_COUNT : types.size();
+    storedOrder =
+        Stream.concat(
+                isPacked ? lookupColumns.stream().flatMap(List::stream) : Stream.empty(),
+                IntStream.range(0, types.size()).boxed())
+            .distinct()
+            .toList();
+  }
+
   List<ValueType> listStoredTypes() {
-    int plainCount = countPlainColumns();
-    List<ValueType> storedTypes = new ArrayList<>(types.subList(0, plainCount));
+    List<ValueType> storedTypes =
+        new ArrayList<>(Lists.transform(storedOrder.subList(0, plainCount), types::get));
     storedTypes.addAll(
         Collections.nCopies(
             Math.ceilDiv(types.size() - plainCount, COLUMNS_PER_ARRAY), Types.arrayOf(Types.TEXT)));
     return storedTypes;
   }
 
-  /** Converts rows of {@code types} to rows of {@link #listStoredTypes}. */
-  Batch packColumns(Batch batch) {
-    int plainCount = countPlainColumns();
+  List<Integer> toStoredColumns(List<Integer> lookupColumns) {
+    return lookupColumns.stream().map(storedOrder::indexOf).toList();
+  }
+
+  /** Converts rows of the input to rows of {@link #listStoredTypes}. */
+  Batch packColumns(Batch input) {
+    Batch batch = input.selectColumns(storedOrder);
     List<ColumnVector> vectors = new ArrayList<>(batch.vectors().subList(0, plainCount));
     for (List<TextColumn> columns :
         Lists.partition(batch.columns().subList(plainCount, types.size()), COLUMNS_PER_ARRAY)) {
@@ -52,39 +81,37 @@ record InputTableLayout(List<ValueType> types) {
     return new Batch(batch.rowCount(), vectors);
   }
 
-  /** Returns a FROM item with the columns of {@code types}. */
+  /** Returns a FROM item with the input's columns. */
   String formatFromItem(String table) {
-    int plainCount = countPlainColumns();
     if (plainCount == types.size()) {
       return table;
     }
     var columns = new StringJoiner(", ", "(SELECT ", " FROM " + table + ")");
     for (int column = 0; column < types.size(); column++) {
-      int packedIndex = column - plainCount;
+      int packedIndex = storedOrder.indexOf(column) - plainCount;
       ValueType type = types.get(column);
-      columns.add(
+      String value =
           packedIndex < 0
-              ? "c" + column
-              : "c%d[%d]::%s%s AS c%d"
+              ? "c" + (plainCount + packedIndex)
+              : "c%d[%d]::%s%s"
                   .formatted(
                       plainCount + packedIndex / COLUMNS_PER_ARRAY,
                       1 + packedIndex % COLUMNS_PER_ARRAY,
                       type.name(),
-                      StageStatement.formatCollation(type),
-                      column));
+                      StageStatement.formatCollation(type));
+      columns.add(value + " AS c" + column);
     }
     return columns.toString();
   }
 
-  private int countPlainColumns() {
-    int maxByteCount =
-        types.stream()
-            .mapToInt(type ->
-                type.name().equals("name") || Types.isUserDefined(type)
-                    ? NAME_BYTE_COUNT
-                    : MAX_INLINE_VALUE_BYTE_COUNT)
-            .sum();
-    return maxByteCount <= MAX_ROW_BYTE_COUNT ? types.size() : PLAIN_COLUMN_COUNT;
+  private static int getMaxInlineByteCount(ValueType type) {
+    return switch (VectorType.of(type)) {
+      case BOOLEAN, INTEGER, FLOAT4, FLOAT8, DATE, TIMESTAMP, TIMESTAMPTZ -> Long.BYTES;
+      default ->
+          type.name().equals("name") || Types.isUserDefined(type)
+              ? NAME_BYTE_COUNT
+              : MAX_INLINE_VALUE_BYTE_COUNT;
+    };
   }
 
   private static ColumnVector formatArrays(List<TextColumn> columns, int rowCount) {

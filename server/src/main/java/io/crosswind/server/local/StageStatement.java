@@ -43,6 +43,14 @@ final class StageStatement {
   private static final Pattern OBJECT_REFERENCE_TYPE =
       Pattern.compile("(reg[a-z]+|aclitem)(\\[\\])?");
 
+  /** These functions would see the type of {@link #toLocalType}. */
+  private static final Pattern TYPE_INSPECTION = Pattern.compile("pg_(typeof|column_\\w+)\"?\\(");
+
+  private static final QueryError OBJECT_REFERENCE_ERROR =
+      QueryError.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a node can only return a source's reg* or aclitem column, or cast it to text");
+
   private final PostgresConnection connection;
   private final CancellationToken cancellation;
   private final ByteBudget tableBudget;
@@ -113,19 +121,23 @@ final class StageStatement {
           // A parallel scan would lose the order of a lone producer's rows.
           boolean isOrdered =
               (!isJoined || operation.hasOrderedInput()) && definition.producerIds().size() == 1;
-          var layout = new InputTableLayout(types);
+          var layout = new InputTableLayout(types, definition.lookupColumns());
           loadTable(
               fromItem,
               layout.listStoredTypes(),
               new InputRows(input.spools(), layout::packColumns),
               isOrdered,
               settings);
-          createIndexes(fromItem, definition.lookupColumns());
+          createIndexes(
+              fromItem, definition.lookupColumns().stream().map(layout::toStoredColumns).toList());
           fromItem = layout.formatFromItem(fromItem);
         } else {
           fromItem = bindArrays(types, input);
         }
         sql = sql.replace(placeholder, fromItem);
+      }
+      if (hasObjectReferences && TYPE_INSPECTION.matcher(operation.sql()).find()) {
+        throw new QueryException(OBJECT_REFERENCE_ERROR);
       }
       Command query =
           Command.of(sql)
@@ -136,11 +148,7 @@ final class StageStatement {
           LocalSettings.createReadOnlyPipeline(settingValues, query), cancellation);
     } catch (QueryException failure) {
       if (hasObjectReferences && failure.getError().sqlState().startsWith("42")) {
-        throw new QueryException(
-            QueryError.of(
-                SqlState.FEATURE_NOT_SUPPORTED,
-                "a node can only return a source's reg* or aclitem column, or cast it to text"),
-            failure);
+        throw new QueryException(OBJECT_REFERENCE_ERROR, failure);
       }
       throw failure;
     } finally {

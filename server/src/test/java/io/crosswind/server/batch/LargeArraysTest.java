@@ -33,8 +33,9 @@ class LargeArraysTest {
         retainedArrays.add(LargeArrays.allocateBytes(3_200_000));
       } catch (QueryException refusal) {
         System.out.println(refusal.getMessage());
+      } finally {
+        Reference.reachabilityFence(retainedArrays);
       }
-      Reference.reachabilityFence(retainedArrays);
     }
   }
 

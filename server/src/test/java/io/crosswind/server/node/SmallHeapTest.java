@@ -150,6 +150,15 @@ class SmallHeapTest {
   }
 
   @Test
+  void groupingReservesManyTextStatesInSlices() throws SQLException {
+    checkQuery(
+        "SELECT %s FROM (SELECT %s FROM a.events x JOIN b.events y USING (id) WHERE id < 7000 GROUP BY x.id + y.id) t"
+            .formatted(
+                formatList("count(c%d)", 200),
+                formatList("max(x.note || y.note || '%1$d') c%1$d", 200)));
+  }
+
+  @Test
   void burstOfGroupingsQueuesInsteadOfExhaustingTheHeap() throws Exception {
     String sql =
         "SELECT x.id % 4, count(DISTINCT x.note), count(DISTINCT y.created_at) FROM a.events x JOIN b.events y USING (id) GROUP BY 1";

@@ -17,4 +17,9 @@ public interface Accumulator {
   ColumnVector computeResults(int start, int end);
 
   long getHeapByteCount();
+
+  /** Returns roughly the most by which one input row of {@code rowByteCount} grows the state. */
+  default long estimateGrowth(long rowByteCount) {
+    return 64;
+  }
 }

@@ -116,6 +116,16 @@ final class ExtremumAccumulator implements Accumulator {
     return (long) Long.BYTES * (words.length + texts.length) + textByteCount;
   }
 
+  @Override
+  public long estimateGrowth(long rowByteCount) {
+    boolean mayKeepText =
+        type.isTextual()
+            || !isPrintable
+            || type == VectorType.DECIMAL
+            || type == VectorType.INTERVAL;
+    return mayKeepText ? 512 + 2 * rowByteCount : Accumulator.super.estimateGrowth(rowByteCount);
+  }
+
   /** Of equal values, such as 1.0 and 1.00, PostgreSQL keeps the last. */
   private void addWord(int group, long word) {
     if (!hasWord.get(group)) {

@@ -26,6 +26,9 @@ final class GroupTable implements AutoCloseable {
 
   private static final int MAX_SKIPPED_BATCH_COUNT = 16;
 
+  /** The states grow by about this much between two reservations. */
+  private static final long MAX_UNRESERVED_BYTE_COUNT = 4 << 20;
+
   private final List<KeyColumn> keys;
   private final int maxGroupCount;
   private final List<Accumulator> accumulators;
@@ -54,6 +57,16 @@ final class GroupTable implements AutoCloseable {
 
   /** Aggregates rows. Once the table is full, the rows of new groups go to {@code overflow}. */
   void addRows(Batch batch, List<AggregateInput> inputs, Consumer<Batch> overflow) {
+    long rowByteCount = batch.getExpandedByteCount() / Math.max(1, batch.rowCount());
+    long growth = accumulators.stream().mapToLong(each -> each.estimateGrowth(rowByteCount)).sum();
+    int stride = Math.clamp(MAX_UNRESERVED_BYTE_COUNT / Math.max(1, growth), 1, 1 << 30);
+    for (int start = 0; start < batch.rowCount(); start += stride) {
+      addSlice(
+          batch.sliceRows(start, Math.min(batch.rowCount(), start + stride)), inputs, overflow);
+    }
+  }
+
+  private void addSlice(Batch batch, List<AggregateInput> inputs, Consumer<Batch> overflow) {
     int[] groups = findGroups(batch, !isFull);
     Batch accepted = batch;
     if (isFull) {

@@ -76,7 +76,9 @@ final class OperatorSlots {
       return;
     }
     onQueued.run();
-    try (var slot = slots.requestSlot(user, idleSeconds, assignedNanos)) {
+    // Every stage queues as a short one, so it either gets a slot or the stall is reported.
+    try (var slot =
+        slots.requestSlot(user, Math.min(idleSeconds, MAX_SMALL_IDLE_SECONDS), assignedNanos)) {
       cancellation.await(slot.granted);
       action.run();
     }
