@@ -195,16 +195,13 @@ class StalledSourceTest {
 
   @Test
   void hedgeEndsWithTheOriginalStatement() throws Exception {
+    String sql = "SELECT id FROM gated.untimed_gate UNION ALL SELECT id FROM fast.untimed_gate";
+    trainWorkModel(sql);
     try (var http = createHttpClient();
         Connection primary = lockServer("gated");
         Connection replica = lockServer("gated_r1");
         Connection other = lockServer("fast")) {
-      String queryId =
-          startHedgedQuery(
-              http,
-              "SELECT id FROM gated.untimed_gate UNION ALL SELECT id FROM fast.untimed_gate",
-              primary,
-              replica);
+      String queryId = startHedgedQuery(http, sql, primary, replica);
 
       boolean isPrimaryOriginal =
           http.readReport(queryId, Duration.ZERO)
@@ -230,6 +227,7 @@ class StalledSourceTest {
           JOIN (SELECT id FROM fast.untimed_gate WHERE id % 7 > 6 LIMIT 1000) e ON e.id + g.id > 0)
         SELECT id FROM j UNION ALL SELECT -id FROM j UNION ALL SELECT id FROM fast.second_gate
         """;
+    trainWorkModel(sql.replace("> 6", "> 0"));
     try (var http = createHttpClient();
         Connection primary = lockServer("gated");
         Connection replica = lockServer("gated_r1");
@@ -249,12 +247,22 @@ class StalledSourceTest {
     return new HttpQueryClient(fleet.getNodes().getFirst().getHttpUri(), TIMEOUT);
   }
 
+  /** A late hedge of poorly known work is given up at once. */
+  private void trainWorkModel(String sql) throws SQLException {
+    try (Connection client = fleet.getNodes().getFirst().openConnection()) {
+      for (int count = 0; count < 30; count++) {
+        executeSql(client, sql);
+      }
+    }
+  }
+
   /** Returns the query's ID once its statement waits at both servers. */
   private static String startHedgedQuery(
       HttpQueryClient http, String sql, Connection primary, Connection replica) throws Exception {
     String queryId = http.submitQuery(sql);
     await()
         .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(10))
         .untilAsserted(() ->
             assertThat(List.of(readWaitStart(primary), readWaitStart(replica)))
                 .as(http.readReport(queryId, Duration.ZERO).toString())
