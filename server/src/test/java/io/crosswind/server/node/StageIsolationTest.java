@@ -50,6 +50,12 @@ class StageIsolationTest {
       Path resultDirectory = cluster.getDataDirectory(2).resolve("results");
       Files.delete(resultDirectory);
       Files.createFile(resultDirectory);
+      // PostgreSQL would run a range join as a nested loop.
+      String rangeJoin =
+          "SELECT count(DISTINCT n.note || c.name) FROM sales.gated_notes n JOIN crm.customers c ON n.id % 20 BETWEEN c.id - 1 AND c.id - 1";
+      assertThat(client.getPath(client.waitForQuery(client.postSql(rangeJoin)) + "/results").body())
+          .contains("40000");
+      assertThat(registry.counter("crosswind.stage.isolations").count()).isZero();
 
       assertThat(client.getPath(client.waitForQuery(client.postSql(SQL)) + "/results").body())
           .contains("39999");

@@ -13,6 +13,7 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.engine.Engine;
+import io.crosswind.server.engine.PostgresAlgorithms;
 import io.crosswind.server.engine.runtime.MemoryReservation;
 import io.crosswind.server.source.SnapshotLease;
 import io.crosswind.server.source.SourceStatement;
@@ -21,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +38,6 @@ final class StageRun {
   private static final long MAX_UNISOLATED_INPUT_BYTE_COUNT = 4 << 20;
 
   private static final double MAX_UNISOLATED_IDLE_SECONDS = 0.1;
-
-  /** PostgreSQL reports {@code temp_file_limit} as 53400. */
-  private static final Set<String> DISK_LIMIT_SQL_STATES = Set.of(SqlState.DISK_FULL, "53400");
 
   private static final long MIN_YIELDING_BYTE_COUNT = 128 << 10;
 
@@ -284,7 +281,10 @@ final class StageRun {
   /** PostgreSQL can spill the few states that the engine cannot, such as one window partition. */
   private void evaluateRelation(Operation.Evaluate evaluation, List<List<Spool>> inputs) {
     boolean isBlocking = OperatorSlots.hasBlockingOperator(evaluation.relation());
-    if (isBlocking && context.hasLostNode() && tryEvaluateIsolated(evaluation, inputs)) {
+    if (isBlocking
+        && context.hasLostNode()
+        && !PostgresAlgorithms.hasQuadraticOperator(evaluation.relation())
+        && tryEvaluateIsolated(evaluation, inputs)) {
       return;
     }
     try {
@@ -311,7 +311,8 @@ final class StageRun {
   /**
    * This stage may have exhausted the heap of the node that the query has lost. A large one
    * therefore runs in a process of the private PostgreSQL, whose end fails only the query. Returns
-   * false if the stage is small, or if PostgreSQL lacks the disk space for it.
+   * false if the stage is small, or if it fails there for another reason than memory, such as disk
+   * space.
    */
   private boolean tryEvaluateIsolated(Operation.Evaluate evaluation, List<List<Spool>> inputs) {
     if (!awaitInputs(inputs)) {
@@ -330,7 +331,8 @@ final class StageRun {
       evaluateInPostgres(evaluation, inputs);
       return true;
     } catch (QueryException failure) {
-      if (!DISK_LIMIT_SQL_STATES.contains(failure.getError().sqlState())
+      if (failure.getError().sqlState().equals(SqlState.OUT_OF_MEMORY)
+          || cancellation.isCancelled()
           || output.getRowCount() > 0) {
         throw failure;
       }
