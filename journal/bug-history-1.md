@@ -7,8 +7,7 @@
 **Cause.** One flag meant both that a node was lost and that a retry was due. Without a retry nothing cleared it, and the reader,
 held statements and cancellations all waited for it.
 
-**Fix.** They wait only for a retry. The lost node still rules out switches and hedges, because another plan could read rows that
-only it held. Assignments are sent although the plan lists that node's finished stages.
+**Fix.** They wait only for a retry. The lost node rules out plans that would read rows that only it held; see history-33. Assignments are sent although the plan lists that node's finished stages.
 
 **Test.** `StageFailureTest.resultIsDeliveredAfterLossOfNodeThatHasSentItsRows`.
 

@@ -22,6 +22,7 @@ import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.source.SourceGateway;
 import io.crosswind.server.source.SourceIdentity;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 public final class SourceProbe {
   /** Covers the replacement of a failed gateway. After it, a source counts as unreachable. */
   private static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The same for a proof, which delays the queries of other regions. */
+  private static final Duration PROOF_FAILOVER_TIMEOUT = Duration.ofSeconds(4);
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
@@ -130,25 +134,34 @@ public final class SourceProbe {
   }
 
   private Response callGateway(Request request) {
+    Optional<String> firstGateway = membership.findGateway(request.server());
     // One attempt counts for at most its timeout, so that a pause of this node does not end the
     // wait.
-    for (long waitNanos = 0; waitNanos < GATEWAY_TIMEOUT.toNanos(); ) {
+    for (long waitNanos = 0; ; ) {
       long startNanos = System.nanoTime();
+      Optional<String> currentGateway = membership.findGateway(request.server());
+      boolean hasGatewayFailed = currentGateway.isEmpty() || !currentGateway.equals(firstGateway);
+      Duration remaining =
+          (hasGatewayFailed && !request.tables().isEmpty()
+                  ? PROOF_FAILOVER_TIMEOUT
+                  : GATEWAY_TIMEOUT)
+              .minusNanos(waitNanos);
+      if (!remaining.isPositive()) {
+        return new Response(false, null);
+      }
+      Duration callTimeout = Collections.min(List.of(remaining, CALL_TIMEOUT));
       Optional<Response> response =
-          membership
-              .findGateway(request.server())
-              .flatMap(node ->
-                  exchange
-                      .call(node, request, Response.class, CALL_TIMEOUT)
-                      .handle((received, _) -> Optional.ofNullable(received))
-                      .join());
+          currentGateway.flatMap(node ->
+              exchange
+                  .call(node, request, Response.class, callTimeout)
+                  .handle((received, _) -> Optional.ofNullable(received))
+                  .join());
       if (response.isPresent()) {
         return response.get();
       }
       Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
       waitNanos += Math.min(System.nanoTime() - startNanos, CALL_TIMEOUT.toNanos());
     }
-    return new Response(false, null);
   }
 
   /** Throws if this node is not, or no longer, the server's gateway. */

@@ -5,17 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.reflect.Reflection;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.SpoolFactory;
+import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.exchange.TcpExchange;
@@ -33,7 +36,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -317,6 +322,24 @@ class CatalogServiceTest {
   }
 
   @Test
+  void proofIsNotAwaitedLongWhileItsSourceHasNoGateway() throws Exception {
+    ClusterConfig config = createConfig("b", TABLES);
+    var membership = new FakeMembership(config, "n1", "n0", 1);
+    Membership withoutGateways =
+        Reflection.newProxy(
+            Membership.class,
+            (_, method, arguments) ->
+                method.getName().equals("findGateway")
+                    ? Optional.empty()
+                    : method.invoke(membership, arguments));
+    SourceProbe probe = startNode(config, "n1", withoutGateways).getSourceProbe();
+    var request =
+        new SourceProbe.Request(
+            "a", "a", new SourceProfile.Identity("", "", 0), List.of(new TableVersion(ORDERS, 1)));
+    assertThat(probe.sendRequest(request).get(8, TimeUnit.SECONDS).isReachable()).isFalse();
+  }
+
+  @Test
   void keepsTheBindingsOfAVersion1File() throws IOException {
     server.executeScript(
         "a", "CREATE SCHEMA \"Other\"; CREATE TABLE \"Other\".orders (LIKE orders)");
@@ -405,8 +428,12 @@ class CatalogServiceTest {
   }
 
   private CatalogService startNode(ClusterConfig config, String node) {
+    return startNode(config, node, new FakeMembership(config, node, "n0", 1));
+  }
+
+  private CatalogService startNode(ClusterConfig config, String node, Membership membership) {
     var exchange = new TcpExchange(config, node);
-    var membership = new FakeMembership(config, node, "n0", 1);
+
     var gateway =
         new SourceGateway(
             config,

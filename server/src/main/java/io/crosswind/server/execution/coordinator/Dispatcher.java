@@ -219,12 +219,16 @@ final class Dispatcher {
     return true;
   }
 
+  List<String> listLostNodes() {
+    return List.copyOf(Maps.filterValues(workers, worker -> worker.isLost).keySet());
+  }
+
   /**
    * Forgets the nodes that were given up, and returns them. The caller must discard their stages. A
    * later plan may use them again, under a new ID that keeps their old state and chunks apart.
    */
   List<String> removeLostNodes() {
-    List<String> nodes = List.copyOf(Maps.filterValues(workers, worker -> worker.isLost).keySet());
+    List<String> nodes = listLostNodes();
     workers.keySet().removeAll(nodes);
     discardedNodes.addAll(nodes);
     return nodes;

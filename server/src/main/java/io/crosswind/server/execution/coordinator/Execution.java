@@ -298,19 +298,16 @@ final class Execution {
       }
       return recovery.planRetry();
     }
-    // Another plan could read rows that only the lost node held.
-    if (recovery.hasLostNode()) {
-      if (hedgeRace.isRunning()) {
-        hedgeRace.cancel();
-        runningPlan.dispatchStages();
-      }
-      return Optional.empty();
-    }
+
     // The cost model has no node that is down, so a review would abandon its work.
     if (dispatcher.isAwaitingWorker()) {
       return Optional.empty();
     }
-    return hedgeRace.isRunning() ? hedgeRace.findWinner() : reviewer.findSwitch();
+    return hedgeRace.isRunning()
+        ? hedgeRace.findWinner()
+        : reviewer
+            .findSwitch()
+            .filter(found -> !recovery.hasLostNode() || runningPlan.allowsMove(found.plan()));
   }
 
   private void switchPlan(PlanSwitch planSwitch) {

@@ -79,9 +79,14 @@ final class RunningPlan {
     return hasFixedShape && pinnedStageIds.containsAll(plan.result().producerIds());
   }
 
-  /** Returns whether {@code other} can start without discarding a stage that the result uses. */
+  /**
+   * Returns whether {@code other} can start without discarding a stage that the result uses, and
+   * without a lost node.
+   */
   boolean allowsMove(Plan other) {
-    return keepsPinnedStages(other) && graph.findNeededCancelledStages(other).isEmpty();
+    return keepsPinnedStages(other)
+        && graph.findNeededCancelledStages(other).isEmpty()
+        && dispatcher.listLostNodes().stream().noneMatch(node -> graph.isNodeNeeded(node, other));
   }
 
   /** Returns whether a failure has discarded a stage whose rows may have left. */

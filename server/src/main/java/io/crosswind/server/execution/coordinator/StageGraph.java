@@ -238,6 +238,39 @@ final class StageGraph {
             stream -> !stream.isComplete() && stream.producer.stage.site().node().equals(node));
   }
 
+  /**
+   * Returns whether a bound {@code plan} would run a stage on {@code node}, or wait for rows from
+   * it.
+   */
+  boolean isNodeNeeded(String node, Plan plan) {
+    Set<Long> neededIds = findNeededStageIds(plan);
+    for (Stage stage : plan.stages()) {
+      StageEntry entry = liveEntries.get(stage.id());
+      boolean willRun =
+          entry == null
+              || (!entry.isFinished() && (neededIds.contains(stage.id()) || !entry.isCancelled()));
+      if (willRun
+          && (stage.site().node().equals(node)
+              || stage.inputs().stream()
+                  .anyMatch(input -> awaitsNode(input, stage.site().node(), node)))) {
+        return true;
+      }
+    }
+    return awaitsNode(plan.result(), coordinatorNode, node);
+  }
+
+  private boolean awaitsNode(Input input, String targetNode, String node) {
+    return input.producerIds().stream()
+        .flatMap(id -> Stream.ofNullable(liveEntries.get(id)))
+        .filter(producer -> producer.stage.site().node().equals(node))
+        .anyMatch(producer ->
+            producer.outputs.stream()
+                .noneMatch(stream ->
+                    stream.isComplete()
+                        && stream.projection.equals(input.projection())
+                        && stream.targetNode.equals(targetNode)));
+  }
+
   /** Returns whether every stage of the current plan is still live. */
   boolean isPlanIntact() {
     return planEntries.stream().allMatch(this::isLive);

@@ -342,7 +342,11 @@ final class StageRun {
 
   private void evaluateInPostgres(Operation.Evaluate evaluation, List<List<Spool>> inputs) {
     executeLocally(
-        new Operation.LocalSql(PostgresDialect.printLocalSql(evaluation.relation())),
+        new Operation.LocalSql(
+            PostgresDialect.printLocalSql(evaluation.relation()),
+            /* hasOrderedInput= */ true,
+            List.of(),
+            List.of()),
         inputs,
         context.settings().toPortable());
   }

@@ -158,6 +158,21 @@ class StageGraphTest {
   }
 
   @Test
+  void otherPlanNeedsANodeOnlyForRowsThatHaveNotArrivedWhereItReadsThem() {
+    adoptPlan(keys, lookup, join);
+    finishStage(1);
+    finishStage(2);
+    graph.getStage(2).outputs.getFirst().applyStatus(new StreamStatus(0, 1, 1, true, 0, null), 0);
+    for (String node : List.of("us", "asia", "eu")) {
+      Stage other = createStage(new Site.Node(node, 0), "other", keys, lookup);
+      assertThat(
+              graph.isNodeNeeded("eu", new Plan(List.of(keys, lookup, other), createInput(other))))
+          .as(node)
+          .isEqualTo(!node.equals("us"));
+    }
+  }
+
+  @Test
   void nodeIsNeededUntilItsOutputHasArrived() {
     adoptPlan(keys, lookup, join);
     finishStage(1);

@@ -1,0 +1,14 @@
+# history-32: a region's outage stalled other regions' lookups
+
+**Found by** an independent check of the fixes under faults.
+
+**Symptom.** Lookups of another partition waited up to 11 s.
+
+**Cause.** Since the fix of K6 they waited for the silent gateway, its successor, and that node's first connection.
+
+**Fix.** Once the gateway has failed, a proof is awaited for 4 s in all, and the source then counts as unreachable. Less would not
+outlast the detection of a paused gateway, whose source is healthy.
+
+**Test.** `CatalogServiceTest.proofIsNotAwaitedLongWhileItsSourceHasNoGateway`.
+
+**Cost.** The lookups still wait up to 4 s at the start of an outage.
