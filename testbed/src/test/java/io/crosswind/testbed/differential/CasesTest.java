@@ -74,6 +74,19 @@ class CasesTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a node compares all pairs of rows where PostgreSQL uses an index",
+      withExceptions = AssertionError.class)
+  void joinsOnADisjunctionWithinTheTimeoutUnderEveryPlan() {
+    try (Fleet fleet =
+        CaseFleet.startFleet(PostgresVersions.SAME, CaseFile.readFiles(_ -> false))) {
+      compareScript(
+          fleet,
+          "SET statement_timeout = '5s'; SELECT count(*) FROM orders o JOIN attributes a ON a.id = o.id OR a.id = o.id + 1;");
+    }
+  }
+
   private static Stream<DynamicNode> listTests(PostgresVersions versions) {
     assumeTrue(
         versions.isInstalled(), "PostgreSQL 18 is not installed; run 'scripts/setup --tests'");
