@@ -328,9 +328,9 @@ class StandbyTest {
         sources: [{name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres',
           replicas: [{name: r, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres'}]}]
         limits: {max_replica_lag_ms: 3600000}
-        """;
-    return TestConfigs.createConfig(
-        directory, 1, sections.formatted(primaryPort, replica.getPort()));
+        """
+            .formatted(primaryPort, replica.getPort());
+    return TestConfigs.createConfig(directory, 1, sections);
   }
 
   private double getLagSeconds() {
