@@ -16,6 +16,7 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlotSchedulerTest {
   private static final double SHORT_SECONDS = 0.002;
@@ -223,5 +224,26 @@ class SlotSchedulerTest {
     assertThat(slots.getDrainRate().stallSeconds()).isEqualTo(userCount == 2 ? 0 : 20);
     assertThat(slots.requestSlot("other", 0.01, 1, nanos.get()).granted.isDone())
         .isEqualTo(userCount == 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "only short statements get the reserved connections, and no stall is reported while one is free",
+      withExceptions = AssertionError.class)
+  void mediumStatementBehindEndlessOnesStartsOrIsReportedAsAStall() {
+    var nanos = new AtomicLong();
+    var slots = new SlotScheduler(nanos::get);
+    slots.setSlotLimit(6);
+    for (int index = 0; index < 11; index++) {
+      var _ = slots.requestSlot("user" + index, 0.2, 1, 0);
+    }
+    SlotScheduler.Slot medium = slots.requestSlot("other", 0.2, 1, 0);
+    for (int tick = 0; tick < 300; tick++) {
+      slots.updateConnections(12, 0);
+      nanos.addAndGet(Duration.ofMillis(100).toNanos());
+    }
+
+    assertThat(medium.granted.isDone() || slots.getDrainRate().stallSeconds() > 0).isTrue();
   }
 }
