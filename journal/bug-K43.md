@@ -8,4 +8,4 @@
 
 **Fix.** None was tried.
 
-**Test.** None besides the experiment, which needs eight cores and was not repeated. The simulator keeps the share within 10 points in every second, but it has neither merged scans nor late binding.
+**Test.** None besides the experiment, which takes two minutes. `experiment herding --replicas --workload dashboard --sources 1 --duration-s 70 --warmup-s 15` repeated it on three cores, which nodes and servers shared: 14 of 32 seconds, and only 18 of 29 before the slowdown. The simulator keeps the share within 10 points in every second, but it has neither merged scans nor late binding.
