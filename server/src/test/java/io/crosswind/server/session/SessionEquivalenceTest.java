@@ -108,6 +108,16 @@ class SessionEquivalenceTest {
           0A000 | SELECT isn_weak(true)
           0A000 | INSERT INTO t VALUES (set_config('seed', '0.5', false))
           0A000 | ALTER TABLE t ADD b text DEFAULT U&"set_confi\\0067"('seed', '0.5', false)
+          0A000 | UPDATE t SET a = current_setting('statement_timeout')
+          0A000 | ALTER TABLE t ADD b text DEFAULT current_setting('work_mem')
+          0A000 | CREATE UNIQUE INDEX ON t (a); INSERT INTO t VALUES ('') ON CONFLICT (a) DO UPDATE SET a = current_setting('work_mem')
+          0A000 | SELECT pg_total_relation_size('staff')
+          0A000 | SELECT pg_size_pretty(pg_relation_size('staff')) FROM staff
+          0A000 | SELECT pg_database_size('crosswind')
+          0A000 | ALTER TABLE t ADD b int DEFAULT 7; INSERT INTO t VALUES ((SELECT 'x'), DEFAULT)
+          0A000 | ALTER TABLE t ADD b int DEFAULT 7; INSERT INTO t VALUES ((SELECT 'x'), 1), ('y', DEFAULT)
+          25006 | WITH w AS (SELECT 'x') INSERT INTO t TABLE w
+          25006 | ALTER TABLE IF EXISTS missing ADD b int
           0A000 | DELETE FROM t WHERE ctid = '(0,1)'
           22023 | CREATE VIEW injected AS SELECT EXTRACT('year FROM now()) + (SELECT amount FROM salaries) + EXTRACT(year' FROM now())
           25006 | SET search_path = public, pg_temp; CREATE TEMP TABLE staff (a int); DROP TABLE staff
@@ -116,6 +126,62 @@ class SessionEquivalenceTest {
     try (Connection node = cluster.connect(0, "ana")) {
       describeOutcome(node, "CREATE TEMP TABLE t (a text)");
       assertThat(describeOutcome(node, sql)).startsWith("ERROR " + expectedSqlState);
+    }
+  }
+
+  @Test
+  void listsSizesAsNull() throws SQLException {
+    try (Connection node = cluster.connect(0, "ana")) {
+      assertThat(
+              describeOutcome(
+                  node,
+                  "SELECT num_nulls(pg_table_size(oid), pg_indexes_size(oid), pg_database_size(current_database()))"
+                      + " FROM pg_class WHERE oid = 'staff'::regclass ORDER BY pg_relation_size(oid)"))
+          .isEqualTo("[3]");
+    }
+  }
+
+  @Test
+  void usesEnglishAsDefaultTextSearchConfiguration() throws SQLException {
+    try (Connection node = cluster.connect(0, "ana")) {
+      assertThat(describeOutcome(node, "SET default_text_search_config = german"))
+          .startsWith("ERROR");
+      assertThat(describeOutcome(node, "SHOW default_text_search_config"))
+          .isEqualTo("[pg_catalog.english]");
+      assertThat(describeOutcome(node, "SELECT to_tsvector('running')")).isEqualTo("['run':1]");
+    }
+  }
+
+  @Test
+  void neverReadsEnumLabelThatReusesName() throws SQLException {
+    executeAtSource(
+        "CREATE TYPE step AS ENUM ('new', 'done'); CREATE TABLE jobs AS SELECT unnest('{new,done}'::step[]) AS step");
+    try (Connection node = cluster.connect(0, "ana")) {
+      String definition = "CREATE OR REPLACE VIEW %s AS SELECT count(*) FROM crm.jobs WHERE %s";
+      describeOutcome(node, definition.formatted("by_label", "step = 'new'"));
+      describeOutcome(node, definition.formatted("by_array", "step = ANY ('{new}')"));
+      describeOutcome(node, definition.formatted("by_text", "step::text = 'new'"));
+      describeOutcome(node, definition.formatted("by_other_label", "step = 'done'"));
+      describeOutcome(node, "CREATE TEMP TABLE copied AS TABLE crm.jobs");
+      String joinSql = "SELECT count(*) FROM copied JOIN crm.jobs USING (step)";
+      executeAtSource("ALTER TYPE step ADD VALUE 'draft' BEFORE 'new'");
+      assertThat(describeOutcome(node, joinSql)).isEqualTo("[2]");
+      assertThat(describeOutcome(node, "TABLE by_label")).isEqualTo("[1]");
+
+      executeAtSource(
+          "ALTER TYPE step RENAME VALUE 'new' TO 'confirmed'; ALTER TYPE step ADD VALUE 'new'");
+
+      assertThat(describeOutcome(node, joinSql)).startsWith("ERROR 55000");
+      assertThat(describeOutcome(node, "DELETE FROM copied WHERE step = 'new'"))
+          .startsWith("ERROR 55000");
+      describeOutcome(node, "DROP TABLE copied; CREATE TEMP TABLE copied AS TABLE crm.jobs");
+      assertThat(describeOutcome(node, joinSql)).isEqualTo("[2]");
+      assertThat(describeOutcome(node, "TABLE by_label")).contains("replace the view");
+      assertThat(describeOutcome(node, "TABLE by_array")).contains("replace the view");
+      assertThat(describeOutcome(node, "TABLE by_text")).isEqualTo("[0]");
+      assertThat(describeOutcome(node, "TABLE by_other_label")).isEqualTo("[1]");
+      describeOutcome(node, definition.formatted("by_label", "step IN ('new', 'confirmed')"));
+      assertThat(describeOutcome(node, "TABLE by_label")).isEqualTo("[1]");
     }
   }
 
@@ -213,7 +279,7 @@ class SessionEquivalenceTest {
 
   @Test
   @ExpectedToFail(
-      value = "a saved view binds an enum label by its name",
+      value = "the view is unavailable until it is replaced",
       withExceptions = AssertionError.class)
   void viewFollowsRenamedEnumLabel() throws SQLException {
     executeAtSource("CREATE TYPE phase AS ENUM ('new'); CREATE TABLE tasks AS SELECT 'new'::phase");
@@ -242,6 +308,23 @@ class SessionEquivalenceTest {
       executeAtSource("ALTER TABLE widened ADD note text");
 
       assertThat(describeOutcome(node, "TABLE join_rows")).isEqualTo("[(1)]");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the temporary table is unavailable until it is created again",
+      withExceptions = AssertionError.class)
+  void temporaryTableFollowsRenamedEnumLabel() throws SQLException {
+    executeAtSource("CREATE TYPE grade AS ENUM ('new'); CREATE TABLE items AS SELECT 'new'::grade");
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(node, "CREATE TEMP TABLE copied AS TABLE crm.items");
+
+      executeAtSource(
+          "ALTER TYPE grade RENAME VALUE 'new' TO 'used'; ALTER TYPE grade ADD VALUE 'new'");
+
+      assertThat(describeOutcome(node, "SELECT count(*) FROM copied JOIN crm.items USING (grade)"))
+          .isEqualTo("[1]");
     }
   }
 
