@@ -18,5 +18,6 @@ Each bug's own file says what remains, and why. These tests show the remainders,
 | operations-57 | `IncompleteCatalogTest.lockedPartitionIsSkippedAfterUnrelatedDdl` |
 | operations-58 | `IncompleteCatalogTest.returnedPartitionIsNotSkippedByADroppedConstraint` |
 
-Three remainders have no test. That of operations-1 needs two versions of ICU or the C library, and that of K11 two sets of time zone
-data. None was written for the second stall of switching-5.
+These remainders have no test. That of operations-1 needs two versions of ICU or the C library, and that of K11 two sets of time zone
+data. None was written for those of switching-5, operations-50, history-32 and optimizer-30, nor for K18 and K45, which
+need a saturated cluster of several processes.

@@ -110,17 +110,18 @@ class OpenSourceBugsTest {
       value = "only a log position that was read at the primary proves a replica's lag",
       withExceptions = AssertionError.class)
   void readsAStreamingReplicaWhosePrimaryOnlyTheNodesCannotReach() throws Exception {
-    String source =
-        """
-        sources:
-          - {name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres',
-             replicas: [{name: copy, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres'}]}
-        """;
     try (var standby = new TestStandby(server, "");
         var proxy = new TestProxy(server.getPort(), Duration.ZERO);
         TestCluster cluster =
             TestCluster.startWithConfig(text ->
-                text.replace("sources:\n", source.formatted(proxy.getPort(), standby.getPort())));
+                text.replace(
+                    "sources:\n",
+                    """
+                    sources:
+                      - {name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres',
+                         replicas: [{name: copy, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres'}]}
+                    """
+                        .formatted(proxy.getPort(), standby.getPort())));
         Connection connection = cluster.connect(0, "root")) {
       String sql = "SELECT count(*) FROM s.t";
       await()
@@ -141,11 +142,6 @@ class OpenSourceBugsTest {
       value = "a standby cannot count the log records that have not reached it",
       withExceptions = AssertionError.class)
   void standbyWithoutConfiguredPrimaryIsNotReadBehindAStalledStream() throws Exception {
-    String sections =
-        """
-        sources: [{name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres'}]
-        limits: {max_replica_lag_ms: 3000}
-        """;
     try (var standby = new TestStandby(server, "");
         var proxy = new TestProxy(server.getPort(), Duration.ZERO)) {
       standby.executeSql(
@@ -158,7 +154,14 @@ class OpenSourceBugsTest {
       Thread.sleep(Duration.ofSeconds(6));
       try (var gateway =
               new TestGateway(
-                  TestConfigs.createConfig(directory, 1, sections.formatted(standby.getPort())),
+                  TestConfigs.createConfig(
+                      directory,
+                      1,
+                      """
+                      sources: [{name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres'}]
+                      limits: {max_replica_lag_ms: 3000}
+                      """
+                          .formatted(standby.getPort())),
                   1);
           SnapshotLease lease = gateway.openSnapshot()) {
         assertThatThrownBy(() -> queryValue(lease, "SELECT count(*) FROM public.t"))
