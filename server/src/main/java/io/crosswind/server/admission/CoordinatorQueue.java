@@ -22,8 +22,9 @@ final class CoordinatorQueue {
   /** A client that leaks cursors must leave the rest to other users. */
   private static final int MAX_USER_QUERY_COUNT = MAX_QUERY_COUNT / 4 * 3;
 
+  /** With more, the default queue of 10 s would exceed {@link #MAX_USER_QUERY_COUNT}. */
   private static final int CORE_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 24);
+      Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 18);
 
   /** The rate that is assumed unless a lower one is measured. See journal/scale-bursts.md. */
   static final double QUERIES_PER_SECOND = 16.0 * CORE_COUNT;

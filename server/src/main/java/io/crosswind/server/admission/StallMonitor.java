@@ -21,18 +21,26 @@ public final class StallMonitor implements AutoCloseable {
   private final Cache<String, SiteStalls> stallsByNode =
       Caffeine.newBuilder().expireAfterWrite(MAX_REPORT_AGE).executor(Runnable::run).build();
   private final PeriodicTask reporting;
+  private final String localNode;
+  private final Supplier<SiteStalls> localStalls;
+  private volatile boolean hasReportedStall;
 
   /** Registers with {@code exchange}, which must not have been started. */
   public StallMonitor(Exchange exchange, Membership membership, Supplier<SiteStalls> localStalls) {
+    localNode = membership.getLocalNode();
+    this.localStalls = localStalls;
     exchange.registerHandler(SiteStalls.class, stallsByNode::put);
     reporting =
         new PeriodicTask(
             "stall-reports",
             REPORT_INTERVAL,
-            () -> sendReport(exchange, membership, localStalls.get()));
+            () -> sendReport(exchange, membership, readLocalStalls()));
   }
 
   public SiteStalls getStalls(String node) {
+    if (node.equals(localNode)) {
+      return hasReportedStall ? readLocalStalls() : SiteStalls.NONE;
+    }
     return Objects.requireNonNullElse(stallsByNode.getIfPresent(node), SiteStalls.NONE);
   }
 
@@ -41,14 +49,20 @@ public final class StallMonitor implements AutoCloseable {
     reporting.close();
   }
 
+  private SiteStalls readLocalStalls() {
+    SiteStalls stalls = localStalls.get();
+    return stalls.getMaxSeconds() < 1 ? SiteStalls.NONE : stalls;
+  }
+
+  /** Also reports the end of a stall, once. */
   private void sendReport(Exchange exchange, Membership membership, SiteStalls stalls) {
-    if (stalls.getMaxSeconds() < 1) {
+    boolean isStalled = stalls.getMaxSeconds() > 0;
+    if (!isStalled && !hasReportedStall) {
       return;
     }
+    hasReportedStall = isStalled;
     for (NodeConfig node : membership.listNodes()) {
-      if (node.id().equals(membership.getLocalNode())) {
-        stallsByNode.put(node.id(), stalls);
-      } else if (membership.isAlive(node.id())) {
+      if (!node.id().equals(localNode) && membership.isAlive(node.id())) {
         exchange.send(node.id(), stalls, Exchange.Priority.BACKGROUND);
       }
     }

@@ -82,7 +82,9 @@ class DashboardBurstTest {
                   CompletableFuture.supplyAsync(
                       () -> queryCrosswind(sql), Thread::startVirtualThread))
               .toList();
-      waitUntil(() -> countQueuedStatements() >= QUERY_COUNT / 2.0);
+      // Statements that arrive together can be merged at once, and then never count as queued.
+      waitUntil(
+          () -> countQueuedStatements() >= QUERY_COUNT / 2.0 || countLockedMergedStatements() > 0);
     }
 
     try (Connection reference =
@@ -119,6 +121,13 @@ class DashboardBurstTest {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  private static long countLockedMergedStatements() {
+    return cluster
+        .getSource()
+        .queryLong(
+            "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query ~ 'AS MATERIALIZED'");
   }
 
   private static double countMergedStatements() {
