@@ -6,7 +6,7 @@
 
 **Cause.** The timeout was 20 s for any page.
 
-**Fix.** It grows with the page, by the 50 kB/s that uploads allow.
+**Fix.** It grows with the page, by the 50 kB/s that uploads allow. That made a download wait for minutes at a node that was cut off, because it went on to ask peers that it already knew to be unreachable. Those are now skipped (`asksNoNodeThatHasBecomeUnreachableDuringARead`).
 
 **Test.** `ReplicatedResultStoreTest.allowsALargePageTheTimeThatASlowLinkNeeds`.
 

@@ -160,6 +160,10 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
             FileResultWriter.getPageByteCount(read.pageIndex())
                 / ResultUpload.MIN_BYTES_PER_SECOND);
     for (String node : nodes) {
+      // A call to a node that is already unreachable fails only at its timeout.
+      if (!membership.isAlive(node)) {
+        continue;
+      }
       ReadResponse response;
       try {
         response =

@@ -3,6 +3,7 @@ package io.crosswind.server.node;
 import static io.crosswind.server.postgres.TestPostgres.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.micrometer.core.instrument.Counter;
@@ -83,8 +84,9 @@ class DashboardBurstTest {
                       () -> queryCrosswind(sql), Thread::startVirtualThread))
               .toList();
       // Statements that arrive together can be merged at once, and then never count as queued.
-      waitUntil(
-          () -> countQueuedStatements() >= QUERY_COUNT / 2.0 || countLockedMergedStatements() > 0);
+      waitUntil(() ->
+          countQueuedStatements() >= QUERY_COUNT / 2.0
+              || (countLockedMergedStatements() > 0 && countUnfinishedQueries() == QUERY_COUNT));
     }
 
     try (Connection reference =
@@ -108,16 +110,28 @@ class DashboardBurstTest {
   }
 
   private static int countQueuedStatements() {
+    return fetchResource("cluster")
+        .path("servers")
+        .valueStream()
+        .mapToInt(server -> server.path("queued").asInt())
+        .sum();
+  }
+
+  private static long countUnfinishedQueries() {
+    return fetchResource("queries")
+        .path("queries")
+        .valueStream()
+        .filter(query -> query.path("state").asText().matches("queued|running"))
+        .count();
+  }
+
+  private static JsonNode fetchResource(String name) {
     try {
       return new ObjectMapper()
           .readTree(
-              URI.create("http://127.0.0.1:%d/v1/cluster".formatted(cluster.getNode(0).httpPort()))
+              URI.create("http://127.0.0.1:%d/v1/%s".formatted(cluster.getNode(0).httpPort(), name))
                   .toURL()
-                  .openStream())
-          .path("servers")
-          .valueStream()
-          .mapToInt(server -> server.path("queued").asInt())
-          .sum();
+                  .openStream());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

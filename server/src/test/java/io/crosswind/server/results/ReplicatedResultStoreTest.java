@@ -11,6 +11,7 @@ import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.BatchCodec;
+import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.cluster.TestCluster;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
@@ -18,6 +19,7 @@ import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.query.ResultPage;
+import io.crosswind.server.source.FakeMembership;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -30,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -198,6 +201,37 @@ class ReplicatedResultStoreTest {
     }
 
     assertThat(timeouts.getFirst()).isGreaterThan(Duration.ofSeconds(16_000_000 / 50_000));
+  }
+
+  @Test
+  void asksNoNodeThatHasBecomeUnreachableDuringARead() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 3, "sources: []");
+    List<Object> askedNodes = new CopyOnWriteArrayList<>();
+    Exchange exchange =
+        Reflection.newProxy(
+            Exchange.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("call")
+                  && arguments[1].getClass().getSimpleName().equals("Read")) {
+                askedNodes.add(arguments[0]);
+              }
+              return CompletableFuture.failedFuture(new QueryException("08006", "no answer"));
+            });
+    var connected = new FakeMembership(config, "n0", "n0", 1);
+    Membership membership =
+        Reflection.newProxy(
+            Membership.class,
+            (_, method, arguments) ->
+                method.getName().equals("isAlive")
+                    ? !askedNodes.contains("n1")
+                    : method.invoke(connected, arguments));
+    try (var store =
+        new ReplicatedResultStore(config, directory.resolve("other"), exchange, membership)) {
+      assertThatThrownBy(() -> store.readPage("q", 1, List.of("n1"), null))
+          .hasMessageContaining("unreachable");
+    }
+
+    assertThat(askedNodes).containsExactly("n0", "n1");
   }
 
   @Test
