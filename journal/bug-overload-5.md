@@ -11,3 +11,5 @@
 **Test.** `BackendMemoryMonitorTest.limitsTheTemporaryFilesOfAllBackendsTogether`.
 
 **Cost.** One directory listing every 100 ms while a backend is busy; not measured.
+
+The test's first version failed now and then. Its cursors could scroll, which takes 18 instead of 14 bytes a row, so the smaller file was briefly the largest when the limit was crossed.

@@ -52,7 +52,7 @@ class BackendMemoryMonitorTest {
     // The function's rows take 14 bytes each in a temporary file, which lasts as long as the
     // cursor.
     String script =
-        "BEGIN; DECLARE c CURSOR FOR SELECT * FROM generate_series(1, %d); FETCH c; SELECT pg_sleep(%d)";
+        "BEGIN; DECLARE c NO SCROLL CURSOR FOR SELECT * FROM generate_series(1, %d); FETCH c; SELECT pg_sleep(%d)";
     try (var process =
             PostgresProcess.start(PostgresInstallation.findBinaryDirectory(), directory, Map.of());
         var pool =
