@@ -11,3 +11,5 @@
 **Test.** `MorselPoolTest`.
 
 **Cost.** More threads, and a context switch for each yield; not measured.
+
+`OperatorEquivalenceTest.shortStageRunsBesideEndlessJoinsWhichStopWhenCancelled` waited for exactly four busy threads. A task that yields now keeps its thread, so the count could pass four between two polls. The test waits for at least four.

@@ -431,7 +431,7 @@ class OperatorEquivalenceTest {
             .limit(2)
             .toList();
     TestPostgres.waitUntil(
-        () -> busyThreads.stream().filter(thread -> !thread.isVirtual()).count() == 4);
+        () -> busyThreads.stream().filter(thread -> !thread.isVirtual()).count() >= 4);
     checkRelation(
         new Relation.Aggregate(
             createInput(0), createInput(0).columns().subList(1, 3), List.of(), List.of()),
