@@ -1,15 +1,28 @@
-# K15: results stayed readable after a grant was revoked
+# K15: revoked rights stayed in force
 
 **Found by** a review of the manual's stated limits.
 
-**How it showed.** The owner downloaded rows of a table without a grant on it.
+**How it showed.** The owner of a result downloaded rows of a table without a grant on it. A node whose users file was invalid, or had
+missed a copy, still admitted a removed user.
 
-**Cause.** Results were authorized by owner alone.
+**Cause.** Results were authorized by owner alone. Each node trusted the last valid users file that it had read.
 
-**Fix.** Each read checks the grants that the query used. Results of 0.2.0 record none.
+**Fix.**
 
-**Open.** A node with an invalid or outdated users file keeps its previous users, as PostgreSQL does with `pg_hba.conf`. Refusing everybody would turn each typing error, and each copy that has not reached all nodes, into an outage. That was not tried; closing it needs the users in the query log.
+- Each read of a result checks the grants that the query used. Results of 0.2.0 record none, so their SQL is analyzed again under its saved
+  search path.
+- An invalid file limits the previous accounts to what its readable entries allow. Refusing everybody was rejected: the manual promises that
+  a typing error is no outage.
+- Each node stores the digests of the files that it has loaded. A peer that still has one of the replaced files gets the current accounts,
+  with digests for verifiers, and applies them as limits. A revision number would miss edits by hand, and a timestamp would make a restored
+  copy the newest.
 
-**Test.** `AccountTest.refusesAStoredResultAfterItsGrantIsRevoked`. `UsersFileTest.removesAUserAlthoughTheSameEditHasAnError` shows what remains.
+**Limits.** No node can apply a revocation that none has read: the file is unreadable, or has no readable entry, on all of them. A node whose
+version no connected peer ever loaded is not recognized as outdated. A restarted node applies its peers' revocations within 250 ms and a
+round trip of connecting, not before.
 
-**Cost.** Reports store the names of their tables.
+**Test.** `AccountTest.refusesAStoredResultAfterItsGrantIsRevoked`, `UpgradeTest.refusesAResultOfEarlierReleaseAfterItsGrantIsRevoked`,
+`UsersFileTest.appliesOnlyTheRevocationsOfAnInvalidFile` and `OutdatedUsersFileTest`.
+
+**Cost.** Reports store the names of their tables. A result of 0.2.0 whose tables or views are gone is readable only with the grant `*`.
+Each node checks the file four times a second, has the file `users-history.json`, and calls each peer after a change or restart. Not measured.

@@ -1,11 +1,13 @@
-# access-lead-mock-salt: an unknown user's salt differs between nodes (unchanged)
+# access-lead-mock-salt: an unknown user's salt differed between nodes
 
-An independent test of access control saw it once, and the code confirms it. A real user's SCRAM salt is the same on all
-nodes, so two unfinished logins tell whether an account exists. No document promises to hide that.
+An independent test of access control found it. A real user's SCRAM salt is the same on all nodes, so two unfinished logins told
+whether an account exists.
 
-**Cause.** `ScramVerifier.createMock` derives the salt from a random key of its process.
+**Cause.** `ScramVerifier.createMock` derived the salt from a random key of its process.
 
-**Fix.** None. It needs a secret that all nodes share. A key derived from the users' verifiers was rejected: the salt would
-let anyone test passwords offline. A key in the users file would work, but changes its format.
+**Fix.** Each node stores its key in `users-history.json`, and adopts the oldest key of its peers. A key derived from the users' verifiers
+would let anyone test passwords offline, and one in the users file would be missing until a command rewrites that file.
 
-**Test.** None.
+**Test.** `OutdatedUsersFileTest.sendsTheSameSaltForAnUnknownUserFromEachNodeAndAfterARestart`.
+
+**Cost.** None beyond that of K15, whose messages carry the key.

@@ -55,7 +55,7 @@ public final class YamlValue {
   }
 
   /** Decodes the file by its byte order mark, or else as UTF-8. */
-  static String readText(Path file) {
+  public static String readText(Path file) {
     try (var reader =
         new UnicodeReader(
             ByteStreams.limit(Files.newInputStream(file), 4L * (MAX_CHARACTER_COUNT + 2)))) {
@@ -72,7 +72,7 @@ public final class YamlValue {
     }
   }
 
-  static YamlValue parseText(Path file, String text) {
+  public static YamlValue parseText(Path file, String text) {
     LoaderOptions options = new LoaderOptions();
     options.setMergeOnCompose(true);
     try {

@@ -93,6 +93,9 @@ final class ClientInterfaces implements AutoCloseable {
   }
 
   void start(Exchange exchange, Membership membership) {
+    if (accessControl.requiresPassword()) {
+      closeActions.add(accessControl.startUsersComparison(exchange, membership)::close);
+    }
     NodeConfig node = config.get().getNode(membership.getLocalNode());
     SSLContext tlsContext =
         NodeCertificate.findFiles(config.get().security(), node.id())

@@ -3,6 +3,9 @@ package io.crosswind.server.security;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.concurrent.PeriodicTask;
+import io.crosswind.server.exchange.Exchange;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +22,17 @@ public final class AccessControl {
   /** {@code usersFile} is null for no authentication. Throws ConfigException. */
   public AccessControl(
       @Nullable Path usersFile, Path auditLogFile, Supplier<Set<String>> sourceNames) {
-    users = new UserDirectory(usersFile, sourceNames);
+    users =
+        new UserDirectory(
+            usersFile,
+            sourceNames,
+            new UsersHistory(auditLogFile.resolveSibling("users-history.json")));
     auditLog = new AuditLog(auditLogFile);
+  }
+
+  /** Applies the revocations of other nodes' newer users files. Requires a users file. */
+  public PeriodicTask startUsersComparison(Exchange exchange, Membership membership) {
+    return UsersComparison.startTask(users, exchange, membership);
   }
 
   public boolean requiresPassword() {

@@ -14,13 +14,17 @@ import java.util.Set;
  * order.
  *
  * @param removalCounts how often each user name has been removed
+ * @param previousNames the users when a command last wrote the file; reveals entries deleted by
+ *     hand
  */
 public record Accounts(
     Map<String, Account> users,
     Map<String, List<Grant>> groups,
-    Map<String, Integer> removalCounts) {
+    Map<String, Integer> removalCounts,
+    Set<String> previousNames) {
   static Accounts createEmpty() {
-    return new Accounts(new LinkedHashMap<>(), new LinkedHashMap<>(), new LinkedHashMap<>());
+    return new Accounts(
+        new LinkedHashMap<>(), new LinkedHashMap<>(), new LinkedHashMap<>(), new LinkedHashSet<>());
   }
 
   /** Returns the accounts, each with its groups' grants added to its own. */

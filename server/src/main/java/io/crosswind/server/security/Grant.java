@@ -16,15 +16,16 @@ import java.util.stream.Stream;
  * @param schema an unquoted name or {@code *}
  * @param table an unquoted name or {@code *}
  * @param isAmbiguous whether a dot in {@code table} may instead end the name of a source
+ * @param excludesView whether a view of this name is not granted, as under a wildcard
  */
-public record Grant(String schema, String table, boolean isAmbiguous) {
+public record Grant(String schema, String table, boolean isAmbiguous, boolean excludesView) {
   private static final Pattern QUOTED_FORM =
       Pattern.compile("(\"[^*,\"]+\"|[^*,.\"]+)\\.(\"[^*,\"]+\"|[^*,.\"]+|\\*)");
   private static final String WILDCARD = "*";
   static final Grant ALL_TABLES = new Grant(WILDCARD, WILDCARD);
 
   public Grant(String schema, String table) {
-    this(schema, table, false);
+    this(schema, table, false, false);
   }
 
   /**
@@ -44,7 +45,8 @@ public record Grant(String schema, String table, boolean isAmbiguous) {
         new Grant(
             dotIndex < 0 ? "public" : text.substring(0, dotIndex),
             text.substring(dotIndex + 1),
-            dotIndex != text.lastIndexOf('.'));
+            dotIndex != text.lastIndexOf('.'),
+            false);
     if (!grant.schema.matches("[^*,]+") || !grant.table.matches("([^*,]+\\.)?\\*|[^*,]+")) {
       throw new IllegalArgumentException(
           "expected TABLE, SCHEMA.TABLE, SCHEMA.* or *, got \"%s\"".formatted(text));

@@ -18,7 +18,7 @@ public final class ScramVerifier {
   private static final int ITERATION_COUNT = 4096;
   private static final int SALT_LENGTH = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
-  private static final byte[] MOCK_SALT_KEY = ScramFunctions.salt(32, RANDOM);
+
   private static final byte[] DIGEST_KEY = ScramFunctions.salt(32, RANDOM);
   private static final Pattern FORMAT =
       Pattern.compile("SCRAM-SHA-256\\$([1-9]\\d{0,6}):([^$]+)\\$([^:]{44}):(.{44})");
@@ -38,6 +38,7 @@ public final class ScramVerifier {
     this.serverKey = serverKey;
   }
 
+  /** Throws IllegalArgumentException if {@code password} is empty after SASLprep. */
   public static ScramVerifier fromPassword(String password) {
     return deriveKeys(password, ScramFunctions.salt(SALT_LENGTH, RANDOM), ITERATION_COUNT);
   }
@@ -57,10 +58,9 @@ public final class ScramVerifier {
   }
 
   /** Returns a verifier that no password matches, so that an unknown user looks like any other. */
-  static ScramVerifier createMock(String userName) {
+  static ScramVerifier createMock(String userName, byte[] saltKey) {
     byte[] digest =
-        ScramFunctions.hmac(
-            SCRAM_SHA_256, MOCK_SALT_KEY, userName.getBytes(StandardCharsets.UTF_8));
+        ScramFunctions.hmac(SCRAM_SHA_256, saltKey, userName.getBytes(StandardCharsets.UTF_8));
     byte[] key = ScramFunctions.salt(digest.length, RANDOM);
     return new ScramVerifier(ITERATION_COUNT, Arrays.copyOf(digest, SALT_LENGTH), key, key);
   }

@@ -87,6 +87,27 @@ public record User(
         .findFirst();
   }
 
+  /** Returns this user with only the rights that {@code other} has too. */
+  User intersectRights(User other) {
+    return new User(
+        name,
+        isAdmin && other.isAdmin,
+        Stream.concat(selectCoveredGrants(other.grants), other.selectCoveredGrants(grants))
+            .distinct()
+            .toList(),
+        groups,
+        accountId);
+  }
+
+  private Stream<Grant> selectCoveredGrants(List<Grant> candidates) {
+    return candidates.stream()
+        .filter(grant -> canReadTable(new TableName(grant.schema(), grant.table())))
+        .map(grant ->
+            canReadAllTables() || grants.contains(grant)
+                ? grant
+                : new Grant(grant.schema(), grant.table(), false, true));
+  }
+
   private boolean isBarrier(NamedRelation relation) {
     return hasGrantOnView(relation.name()) && !canReadInputs(relation);
   }

@@ -4,13 +4,17 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.config.ConfigException;
+import io.crosswind.server.config.YamlValue;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -32,12 +36,32 @@ final class UserDirectory {
   private final Supplier<Set<String>> sourceNames;
   private String loadError = "";
   private long nextRetryNanos;
+  private final UsersHistory history;
+  private String validText = "";
+  private String validDigest = "";
+  private long loadCount;
+
+  /** The accounts of {@link #validText}, less what a later invalid file revokes. */
+  private Map<String, Account> fileAccounts = Map.of();
+
+  private Map<String, Account> validAccounts = Map.of();
+
+  /** The accounts of each node that has replaced {@link #validText} with another file. */
+  private final Map<String, List<AccountLimit>> peerLimits = new HashMap<>();
+
+  /** {@link #fileAccounts} within {@link #peerLimits}. */
   private Map<String, Account> accounts = Map.of();
+
   private Set<Grant> allGrants = Set.of();
   private String fileVersion = "";
 
   /** Throws ConfigException if {@code file} is not a valid users file. */
   UserDirectory(@Nullable Path file, Supplier<Set<String>> sourceNames) {
+    this(file, sourceNames, new UsersHistory(null));
+  }
+
+  UserDirectory(@Nullable Path file, Supplier<Set<String>> sourceNames, UsersHistory history) {
+    this.history = history;
     this.sourceNames = sourceNames;
     this.file = file;
     if (file != null) {
@@ -46,7 +70,7 @@ final class UserDirectory {
             file + ": no such file; create the first user with crosswind add-user");
       }
       fileVersion = readFileVersion(file);
-      loadAccounts(file);
+      loadAccounts(file, YamlValue.readText(file));
     }
   }
 
@@ -73,7 +97,11 @@ final class UserDirectory {
 
   /** Returns the user's verifier, or a mock if there is no such user. */
   ScramVerifier getVerifier(String name) {
-    return findAccount(name).map(Account::verifier).orElseGet(() -> ScramVerifier.createMock(name));
+    return findAccount(name)
+        .map(Account::verifier)
+        .orElseGet(() ->
+            ScramVerifier.createMock(
+                name, history.getSaltKey().secret().getBytes(StandardCharsets.UTF_8)));
   }
 
   synchronized Optional<Account> findAccount(String name) {
@@ -91,8 +119,56 @@ final class UserDirectory {
     return allGrants;
   }
 
-  private void loadAccounts(Path usersFile) {
-    accounts = UsersFile.readAccounts(usersFile).resolveGrants(sourceNames.get());
+  synchronized UsersComparison.Request describeFile() {
+    reloadIfChanged(Objects.requireNonNull(file));
+    return new UsersComparison.Request(loadCount, validDigest, history.getSaltKey());
+  }
+
+  synchronized UsersComparison.Response compareFile(UsersComparison.Request request) {
+    history.mergeSaltKey(request.saltKey());
+    boolean isOutdated =
+        !request.fileDigest().equals(describeFile().fileDigest())
+            && history.containsDigest(request.fileDigest());
+    return new UsersComparison.Response(
+        isOutdated,
+        isOutdated
+            ? validAccounts.values().stream().map(AccountLimit::fromAccount).toList()
+            : List.of());
+  }
+
+  synchronized void applyComparison(
+      String node, UsersComparison.Request request, UsersComparison.Response response) {
+    if (request.loadCount() != describeFile().loadCount()) {
+      return;
+    }
+    if (response.isOutdated()) {
+      LOGGER.warn(
+          "node {} has replaced this version of {}; applying what its version revokes", node, file);
+      peerLimits.put(node, response.limits());
+    } else {
+      peerLimits.remove(node);
+    }
+    applyPeerLimits();
+  }
+
+  private void loadAccounts(Path usersFile, String text) {
+    validAccounts =
+        UsersFile.parseAccounts(YamlValue.parseText(usersFile, text))
+            .resolveGrants(sourceNames.get());
+    fileAccounts = validAccounts;
+    if (!text.equals(validText)) {
+      validText = text;
+      validDigest = AccountLimit.computeDigest(text);
+      history.addDigest(validDigest);
+      loadCount++;
+      peerLimits.clear();
+    }
+    applyPeerLimits();
+  }
+
+  private void applyPeerLimits() {
+    accounts = fileAccounts;
+    peerLimits.values().forEach(limits -> accounts = AccountLimit.applyLimits(accounts, limits));
     allGrants =
         accounts.values().stream()
             .flatMap(account -> account.user().grants().stream())
@@ -107,15 +183,20 @@ final class UserDirectory {
       return;
     }
     fileVersion = currentVersion;
+    String text = "";
     try {
-      loadAccounts(usersFile);
+      text = YamlValue.readText(usersFile);
+      loadAccounts(usersFile, text);
       loadError = "";
       LOGGER.info("Loaded {} users from {}", accounts.size(), usersFile);
     } catch (ConfigException failure) {
       nextRetryNanos = System.nanoTime() + RELOAD_RETRY_INTERVAL.toNanos();
+      InvalidUsersFile.readLimits(usersFile, text, validText, sourceNames.get())
+          .ifPresent(limits -> fileAccounts = AccountLimit.applyLimits(validAccounts, limits));
+      applyPeerLimits();
       if (!loadError.equals(failure.getMessage())) {
         loadError = String.valueOf(failure.getMessage());
-        LOGGER.error("Keeping the previous users: {}", loadError);
+        LOGGER.error("Keeping the previous users, less what the file revokes: {}", loadError);
       }
     }
   }

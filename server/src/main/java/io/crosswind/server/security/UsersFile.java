@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /** Reads and writes the YAML file that lists the users. */
 public final class UsersFile {
-  /** Version 2 adds groups, and version 3 the removed names. */
+  /** Version 2 adds groups, and version 3 the known and the removed names. */
   private static final int FORMAT_VERSION = 3;
 
   private static final YAMLMapper YAML =
@@ -34,8 +34,12 @@ public final class UsersFile {
 
   /** Throws ConfigException. */
   static Accounts readAccounts(Path file) {
-    YamlValue root = YamlValue.readFile(file);
-    root.checkKeys("version", "groups", "users", "removed");
+    return parseAccounts(YamlValue.readFile(file));
+  }
+
+  /** Throws ConfigException. */
+  static Accounts parseAccounts(YamlValue root) {
+    root.checkKeys("version", "groups", "users", "removed", "known_names");
     root.findValue("version").ifPresent(version -> version.asInt(1, FORMAT_VERSION));
     Accounts accounts = Accounts.createEmpty();
     for (YamlValue entry : root.listItems("groups")) {
@@ -71,6 +75,7 @@ public final class UsersFile {
               entry.getValue("name").asString(),
               entry.getValue("count").asInt(1, Integer.MAX_VALUE));
     }
+    root.listItems("known_names").forEach(name -> accounts.previousNames().add(name.asString()));
     return accounts;
   }
 
@@ -88,13 +93,19 @@ public final class UsersFile {
         var _ = channel.lock()) {
       Accounts accounts =
           Files.exists(file) && Files.size(file) > 0 ? readAccounts(file) : Accounts.createEmpty();
-      List<String> previousNames = List.copyOf(accounts.users().keySet());
+      countRemovals(accounts);
       change.accept(accounts);
-      previousNames.stream()
-          .filter(name -> !accounts.users().containsKey(name))
-          .forEach(name -> accounts.removalCounts().merge(name, 1, Integer::sum));
+      countRemovals(accounts);
       writeAccounts(file, accounts);
     }
+  }
+
+  private static void countRemovals(Accounts accounts) {
+    accounts.previousNames().stream()
+        .filter(name -> !accounts.users().containsKey(name))
+        .forEach(name -> accounts.removalCounts().merge(name, 1, Integer::sum));
+    accounts.previousNames().clear();
+    accounts.previousNames().addAll(accounts.users().keySet());
   }
 
   /** Replaces the file atomically. A new file is readable by its owner only. */
@@ -110,6 +121,7 @@ public final class UsersFile {
         .removalCounts()
         .forEach((name, count) ->
             root.withArrayProperty("removed").addObject().put("name", name).put("count", count));
+    putStrings(root, "known_names", List.copyOf(accounts.previousNames()));
     ArrayNode entries = root.putArray("users");
     for (Account account : accounts.users().values()) {
       User user = account.user();

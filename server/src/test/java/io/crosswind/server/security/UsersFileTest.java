@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UsersFileTest {
   private static final ScramVerifier VERIFIER = ScramVerifier.fromPassword("secret");
@@ -49,9 +49,6 @@ class UsersFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node keeps its previous users while the file is invalid",
-      withExceptions = AssertionError.class)
   void removesAUserAlthoughTheSameEditHasAnError() throws IOException {
     Path file = writeUser(new User("removed", true, List.of()));
     var users = new UserDirectory(file, Set::of);
@@ -99,6 +96,47 @@ class UsersFileTest {
     assertThat(new UserDirectory(file, Set::of).getUser("a").getOwnerKey()).isEqualTo("a");
 
     UsersFile.updateAccounts(file, accounts -> accounts.users().clear());
+    assertThat(new UserDirectory(writeUser(user), Set::of).getUser("a").getOwnerKey())
+        .isEqualTo("a:1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"unknown_key: 1\n", "- name: \"unclosed\n\tadmin: false\n"})
+  void appliesOnlyTheRevocationsOfAnInvalidFile(String error) throws IOException {
+    Path file = writeUser(new User("admin", true, List.of()));
+    writeUser(new User("reader", false, List.of(Grant.parse("kept"), Grant.parse("revoked"))));
+    String editedText =
+        Files.readString(file).replace("revoked", "added").replace("admin: true", "admin: false");
+    var users = new UserDirectory(writeUser(new User("removed", false, List.of())), Set::of);
+
+    for (String text : List.of(editedText + error, "")) {
+      Files.writeString(file, text);
+
+      assertThat(users.findAccount("removed")).isEmpty();
+      assertThat(users.getUser("admin").isAdmin()).isFalse();
+      assertThat(users.getUser("reader").grants()).containsExactly(Grant.parse("kept"));
+    }
+  }
+
+  @Test
+  void intersectionWithAWildcardKeepsTheTableButNotTheView() {
+    var name = new TableName("public", "orders");
+    User user =
+        new User("a", false, List.of(Grant.parse("orders")))
+            .intersectRights(new User("a", false, List.of(Grant.parse("public.*"))));
+
+    assertThat(user.canReadTable(name)).isTrue();
+    assertThat(user.canReadTable(new TableName("public", "salaries"))).isFalse();
+    assertThat(user.hasGrantOnView(name)).isFalse();
+  }
+
+  @Test
+  void givesANewIdentityToANameWhoseEntryWasDeletedByHand() throws IOException {
+    writeUser(new User("other", false, List.of()));
+    var user = new User("a", false, List.of());
+    Path file = writeUser(user);
+    Files.writeString(file, Files.readString(file).replaceFirst("(?s)- name: \"a\".*", ""));
+
     assertThat(new UserDirectory(writeUser(user), Set::of).getUser("a").getOwnerKey())
         .isEqualTo("a:1");
   }
