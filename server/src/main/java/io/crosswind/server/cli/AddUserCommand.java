@@ -49,7 +49,7 @@ final class AddUserCommand implements Callable<Integer> {
     Path usersFile = options.getUsersFile();
     User user = createUser();
     Optional<ScramVerifier> newVerifier =
-        keepsPassword ? Optional.empty() : Optional.of(ScramVerifier.fromPassword(readPassword()));
+        keepsPassword ? Optional.empty() : Optional.of(createVerifier(readPassword()));
     UsersFile.updateAccounts(
         usersFile,
         accounts -> {
@@ -72,6 +72,15 @@ final class AddUserCommand implements Callable<Integer> {
         usersFile, user.name(), describeRights(user));
     grants.warnOfUnknownNames(options.loadConfig());
     return 0;
+  }
+
+  private static ScramVerifier createVerifier(String password) {
+    try {
+      return ScramVerifier.fromPassword(password);
+    } catch (IllegalArgumentException failure) {
+      throw new ConfigException(
+          "the password has only characters that SASLprep removes, such as U+00AD", failure);
+    }
   }
 
   private User createUser() {

@@ -154,6 +154,9 @@ public final class HttpServer implements AutoCloseable {
     routes.get("/v1/tables", queries::listTables);
     routes.get("/v1/queries/{id}", queries::getQuery);
     routes.get("/v1/queries/{id}/results", queries::getResults);
+    // Javalin answers HEAD with 200 on any path that has only a GET handler.
+    routes.head("/v1/queries/{id}", queries::getQuery);
+    routes.head("/v1/queries/{id}/results", queries::getResults);
     routes.delete("/v1/queries/{id}", queries::cancelQuery);
   }
 

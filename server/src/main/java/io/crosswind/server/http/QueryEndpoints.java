@@ -26,12 +26,14 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.io.EndPoint;
 import org.jspecify.annotations.Nullable;
 
 /** The handlers under {@code /v1/queries}. */
@@ -47,6 +49,7 @@ final class QueryEndpoints {
   private static final long PAGE_HEAP_BYTE_COUNT = 64 << 20;
   private static final int RESERVED_PAGE_COUNT = 8;
   private static final long PAGE_QUEUE_MILLIS = 20_000;
+  private static final Duration DOWNLOAD_IDLE_TIMEOUT = Duration.ofMinutes(15);
 
   /** A page stays in memory until its client has read it. */
   private final FairSemaphore pages =
@@ -169,6 +172,12 @@ final class QueryEndpoints {
           SqlState.INVALID_PARAMETER_VALUE,
           "format must be one of %s, got \"%s\"".formatted(FORMATS, format));
     }
+    EndPoint endPoint =
+        ServletContextRequest.getServletContextRequest(context.req())
+            .getServletChannel()
+            .getEndPoint();
+    long idleTimeoutMillis = endPoint.getIdleTimeout();
+    endPoint.setIdleTimeout(DOWNLOAD_IDLE_TIMEOUT.toMillis());
     downloadCount.incrementAndGet();
     try (var _ =
         pages.acquirePermit(
@@ -178,6 +187,7 @@ final class QueryEndpoints {
             new CancellationToken())) {
       sendResults(context, report, format);
     } finally {
+      endPoint.setIdleTimeout(idleTimeoutMillis);
       downloadCount.decrementAndGet();
     }
   }
@@ -188,12 +198,7 @@ final class QueryEndpoints {
 
   private void sendResults(Context context, QueryReport report, String format) throws IOException {
     Client client = RequestGuard.getClient(context);
-    accessControl
-        .getUser(client)
-        .findRevokedRelation(report.access())
-        .ifPresent(relation -> {
-          throw accessControl.denyTable(client, relation, report.sql());
-        });
+    dispatcher.checkResultGrants(client, report);
     ResultPage page = readPage(context, report, context.queryParam("cursor"));
     accessControl.recordEvent("read_result", client, Map.of("query_id", report.id()));
     if (!report.skippedSources().isEmpty()) {
@@ -234,6 +239,7 @@ final class QueryEndpoints {
     try {
       context.res().flushBuffer();
       writeCsv(context, report, firstPage, isForSpreadsheet, context.outputStream());
+      context.res().flushBuffer();
     } catch (IOException | RuntimeException failure) {
       ServletContextRequest.getServletContextRequest(context.req())
           .getServletChannel()

@@ -1,5 +1,6 @@
 package io.crosswind.server.query;
 
+import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.concurrent.CancellationToken;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +45,9 @@ public interface QueryService {
 
   /** Returns a page of a succeeded query; empty if the result is lost, expired or was streamed. */
   Optional<ResultPage> readResultPage(String id, @Nullable String cursor);
+
+  /** Returns the settings under which a query was submitted; empty if it has expired. */
+  Optional<SessionSettings> findSettings(String id);
 
   /** Runs an analysis, or refuses at once if overload is already known. */
   default AnalyzedQuery admitAnalysis(String user, Supplier<AnalyzedQuery> analysis) {

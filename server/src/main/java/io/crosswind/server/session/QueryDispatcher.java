@@ -11,6 +11,7 @@ import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.QueryAccess;
 import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
@@ -137,6 +138,23 @@ public final class QueryDispatcher {
   /** Returns the query that the client's user has submitted with {@code idempotencyKey}. */
   public Optional<QueryReport> findSubmission(Client client, String idempotencyKey) {
     return queryService.findSubmission(accessControl.getUser(client).getOwnerKey(), idempotencyKey);
+  }
+
+  /** Throws SQLSTATE 42501 unless the client still has the grants that the query used. */
+  public void checkResultGrants(Client client, QueryReport report) {
+    User user = accessControl.getUser(client);
+    user.findRevokedRelation(report.access())
+        .ifPresent(relation -> {
+          throw accessControl.denyTable(client, relation, report.sql());
+        });
+    if (report.access().equals(QueryAccess.UNKNOWN)
+        && !report.snapshots().isEmpty()
+        && !user.canReadAllTables()) {
+      // Release 0.2.0 recorded no grants.
+      queryService
+          .findSettings(report.id())
+          .ifPresent(settings -> requests.checkGrants(client, report.sql(), settings));
+    }
   }
 
   /** {@code report} must come from {@link #findReport}. */

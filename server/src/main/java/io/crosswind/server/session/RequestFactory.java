@@ -94,12 +94,29 @@ final class RequestFactory {
       SessionParameters parameters,
       QueryContext context,
       CancellationToken cancellation) {
+    return analyzeQuery(
+        client,
+        text,
+        parameterTypeOids,
+        parameters.toSettings(),
+        parameters.getTimeoutMillis(),
+        context,
+        cancellation);
+  }
+
+  private AnalyzedQuery analyzeQuery(
+      Client client,
+      SqlFragment text,
+      List<Integer> parameterTypeOids,
+      SessionSettings settings,
+      long timeoutMillis,
+      QueryContext context,
+      CancellationToken cancellation) {
     String user = client.userName();
     Supplier<AnalyzedQuery> analysis =
         () -> {
           try {
-            return database.analyzeQuery(
-                text.sql(), parameterTypeOids, parameters.toSettings(), user, context);
+            return database.analyzeQuery(text.sql(), parameterTypeOids, settings, user, context);
           } catch (QueryException failure) {
             throw failure.getCause() instanceof UnavailableRelationException denial
                 ? accessControl.denyTable(client, denial.getRelation(), text.sql())
@@ -114,13 +131,13 @@ final class RequestFactory {
               () ->
                   analyzeWithRefresh(
                       text.sql(),
-                      parameters.toSettings(),
+                      settings,
                       context,
                       () ->
                           runAnalysis(
                               user,
                               config.get().limits().maxQueueMs(),
-                              parameters.getTimeoutMillis(),
+                              timeoutMillis,
                               cancellation,
                               analysis)));
     } catch (QueryException failure) {
@@ -128,6 +145,21 @@ final class RequestFactory {
     }
     views.checkGrants(client, query);
     return query;
+  }
+
+  /**
+   * Throws SQLSTATE 42501 unless the client may run {@code sql} now, or the error of its analysis.
+   */
+  void checkGrants(Client client, String sql, SessionSettings settings) {
+    var _ =
+        analyzeQuery(
+            client,
+            new SqlFragment(sql, 0),
+            List.of(),
+            settings,
+            0,
+            QueryContext.EMPTY,
+            new CancellationToken());
   }
 
   /** Returns the definition that {@code create}, whose query {@code portal} has analyzed, saves. */

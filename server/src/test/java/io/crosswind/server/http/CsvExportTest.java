@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
 import io.crosswind.server.node.TestCluster;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -102,6 +104,35 @@ class CsvExportTest {
         assertThat(page.status()).isEqualTo(200);
         assertThat(page.body().length()).isBetween(cursor == null ? 0 : 1_000_000, 16_001_000);
       }
+    }
+  }
+
+  @Test
+  void completesADownloadWhoseClientPausesBeyondTheConnectionsIdleTimeout() throws Exception {
+    TestCluster cluster = TestCluster.getOpen();
+    try (var client = new ApiClient(cluster, 0, "ana", "");
+        var socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getNode(0).httpPort())) {
+      String path = client.waitForQuery(client.postSql("SELECT repeat('x', 1000) FROM orders"));
+      String request =
+          "GET %s/results?format=csv HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
+              .formatted(path);
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+      Thread.sleep(Duration.ofSeconds(35));
+
+      assertThat(socket.getInputStream().transferTo(OutputStream.nullOutputStream()))
+          .isGreaterThan(40_000L * 1004);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/results", "/results?format=csv"})
+  void answersHeadWithTheStatusOfGet(String suffix) throws Exception {
+    try (var client = new ApiClient(TestCluster.getOpen(), 0, "ana", "")) {
+      String path = client.waitForQuery(client.postSql("TABLE customers"));
+
+      assertThat(client.sendRequest("HEAD", path + suffix, "").status()).isEqualTo(200);
+      assertThat(client.sendRequest("HEAD", "/v1/queries/unknown" + suffix, "").status())
+          .isEqualTo(404);
     }
   }
 }

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -82,6 +83,29 @@ class UpgradeTest {
           assertUsers(cluster.getDirectory());
         }
         cluster.stopNode(0);
+      }
+    }
+  }
+
+  @Test
+  void refusesAResultOfEarlierReleaseAfterItsGrantIsRevoked() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1)) {
+      cluster.stopNode(0);
+      MoreFiles.deleteRecursively(
+          cluster.getDataDirectory(0), RecursiveDeleteOption.ALLOW_INSECURE);
+      extractArchive(ARCHIVE_WITH_VIEWS, cluster.getDirectory());
+      Path usersFile = cluster.getDirectory().resolve("users.yaml");
+      OutdatedUsersFileTest.writeUser(usersFile, "root", TestCluster.PASSWORD, "*");
+      cluster.startNode(0);
+      cluster.restartNode(0, text -> text + "security: {users_file: users.yaml}\n");
+      cluster.waitUntilReady(0);
+      try (var client = new ApiClient(cluster, 0, "analyst", TestCluster.PASSWORD)) {
+        String customersPath = "/v1/queries/01MBRVFZHR9NTK1J54S9BQV8QN/results";
+        assertThat(client.getPath(customersPath).parseJson().path("rows")).hasSize(20);
+
+        OutdatedUsersFileTest.writeUser(usersFile, "analyst", TestCluster.PASSWORD, "orders");
+
+        assertThat(client.getPath(customersPath).body()).contains("42501");
       }
     }
   }

@@ -168,4 +168,11 @@ class AccountTest {
 
     assertThat(TestCluster.runProcess(process, "secret\n")).contains("not valid in this locale");
   }
+
+  @Test
+  void refusesAPasswordThatSaslPrepEmpties() {
+    assertThat(cluster.runCommand("\u00AD", "add-user", "emptied"))
+        .contains("SASLprep removes")
+        .doesNotContain("Exception");
+  }
 }

@@ -5,6 +5,7 @@ import io.crosswind.planner.cost.QueryEstimate;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.cluster.SavedQuery;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -160,6 +161,11 @@ public final class Coordinator implements QueryService, AutoCloseable {
             services
                 .resultStore()
                 .readPage(id, saved.report().attempt(), saved.resultNodes(), cursor));
+  }
+
+  @Override
+  public Optional<SessionSettings> findSettings(String id) {
+    return services.queryLog().findQuery(id).map(SavedQuery::settings);
   }
 
   @Override
