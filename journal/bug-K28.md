@@ -1,4 +1,4 @@
-# K28: few connections keep one transaction open without limit (open)
+# K28: few connections keep one transaction open without limit (fixed from 5 connections on)
 
 **Found by** a review of the manual's stated limits.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A single exporter cannot end its transaction while any query uses one of its snapshots.
 
-**Fix.** None was tried. Rotating one exporter would make new queries wait for the oldest running one.
+**Fix.** There is a second exporter from `max_connections: 5` on. Below that it would leave at most two connections for statements and imports, and rotating one exporter would make new queries wait for the oldest running one, which can deadlock across two sources. So limits of 2 to 4 keep the bug.
 
-**Test.** `OpenSourceBugsTest.rotatesTransactionsUnderOverlappingQueriesWithFewConnections`, expected to fail. `rotatesTransactionsUnderOverlappingQueries` is its control.
+**Test.** `OpenSourceBugsTest.rotatesTransactionsUnderOverlappingQueries`; the same check failed with 7 connections before. `rotatesTransactionsUnderOverlappingQueriesWithFewConnections` now has 4, and is expected to fail.
+
+**Cost.** Limits of 5 to 7 run one statement fewer at a time.

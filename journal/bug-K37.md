@@ -6,6 +6,6 @@
 
 **Cause.** The gateway closes its connections after 10 s without a response. It cannot tell a slow server from a lost link.
 
-**Fix.** None was tried.
+**Fix.** None was built, since it would break two other promises: that a gateway closes a silent server's connections after 10 s, and that the server ends them after 15 s. The second releases the snapshots of a lost gateway, so a gateway that waited longer would find its snapshots gone. The queries end with an explicit error, or use another copy.
 
 **Test.** `OpenSourceBugsTest.statementSurvivesAServerThatRespondsLate`, expected to fail.

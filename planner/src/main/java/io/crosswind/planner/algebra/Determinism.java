@@ -11,7 +11,7 @@ import java.util.Set;
 
 /** Tells which subtrees a plan may evaluate more than once. */
 public final class Determinism {
-  private static final Set<String> ORDER_INDEPENDENT_AGGREGATES =
+  public static final Set<String> ORDER_INDEPENDENT_AGGREGATES =
       Set.of(
           "count", "min", "max", "bool_and", "bool_or", "every", "bit_and", "bit_or", "GROUPING");
 

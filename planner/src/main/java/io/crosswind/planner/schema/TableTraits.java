@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *     inline a user-defined function of an index or constraint. A statement that reads such a table
  *     runs under the source role's own {@code search_path} and settings.
  * @param isDeterministic whether every scan in one snapshot yields the same rows: false for a
- *     foreign table, and for a volatile function, LIMIT, DISTINCT ON, a window or TABLESAMPLE
+ *     foreign table, a volatile function, TABLESAMPLE, a user-defined set-returning function, and
+ *     whatever depends on row order, such as LIMIT or a floating-point sum
  * @param readsClock whether a view or policy calls {@code now()} or one of its variants, and gets
  *     the start of its statement at the source
  * @param callsUserFunctions whether they call a function that is neither built in nor written in C,

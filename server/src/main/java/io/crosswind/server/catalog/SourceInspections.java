@@ -89,7 +89,7 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
                 tables.size() > 1
                     && tables.stream()
                         .allMatch(table ->
-                            table.traits().isDeterministic()
+                            !table.traits().readsForeignTable()
                                 && (table.traits().isView()
                                     ? readsAllRows && isSmall(tables)
                                     : readsAllRows || isSmall(tables) || hasSampleKey(table))));
@@ -120,6 +120,13 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
                   return true;
                 }));
     hashes.values().removeIf(found -> found.contains(UNREADABLE));
+    // Views that depend on row order can differ although their tables are equal.
+    hashes
+        .entrySet()
+        .removeIf(entry ->
+            entry.getValue().size() > 1
+                && !requireNonNull(groups.get(entry.getKey())).stream()
+                    .allMatch(table -> table.traits().isDeterministic()));
     return Maps.transformValues(hashes, Set::size);
   }
 

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class LagProofStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(LagProofStore.class);
   private static final ObjectMapper MAPPER = new ObjectMapper();
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /**
    * The primary was at most at {@code position} when the replica's clock read {@code clockMillis}.

@@ -3,9 +3,13 @@ package io.crosswind.server.source;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Measures one replica's {@link ReplicaLag}, and shares the proof while the primary is away. */
 final class LagTracker {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LagTracker.class);
+
   /** {@code lagSeconds} is 0 unless the primary is itself a standby. */
   record PrimaryPosition(LogPosition position, double lagSeconds) {}
 
@@ -15,6 +19,7 @@ final class LagTracker {
   private final LagProofStore proofStore;
   private final Supplier<String> proofKey;
   private LagProofStore.@Nullable Proof publishedProof;
+  private volatile @Nullable String collationMismatch;
 
   /** {@code proofKey} changes with the URL of the replica or its primary. */
   LagTracker(
@@ -40,8 +45,10 @@ final class LagTracker {
       storedProof.ifPresent(_ -> proofStore.publishProof(key, null));
     }
     ServerSession replica = replicaSupplier.get();
-    lag.recordReplica(replica.readLogPosition());
+    LogPosition replicaPosition = replica.readLogPosition();
+    lag.recordReplica(replicaPosition);
     if (primaryPosition.isPresent()) {
+      compareCollations(key, primaryPosition.get().position(), replicaPosition);
       return;
     }
     Optional<ReplicaLag.Checkpoint> checkpoint = lag.findReplayedCheckpoint();
@@ -67,7 +74,12 @@ final class LagTracker {
     if (receivedOffset != null) {
       lag.recordPrimary(
           requestNanos,
-          new LogPosition(replayed.systemId(), replayed.timeline(), receivedOffset, true));
+          new LogPosition(
+              replayed.systemId(),
+              replayed.timeline(),
+              receivedOffset,
+              true,
+              replayed.collationVersions()));
     }
     lag.recordReplica(replayed);
     if (progress.commitAgeSeconds() < lag.getLagSeconds()) {
@@ -75,6 +87,23 @@ final class LagTracker {
           new ReplicaLag.Checkpoint(
               requestNanos - (long) (1e9 * Math.max(0, progress.commitAgeSeconds())), replayed));
     }
+  }
+
+  /** Returns why a replica that follows its primary cannot be read. */
+  Optional<String> findCollationMismatch() {
+    return Optional.ofNullable(collationMismatch);
+  }
+
+  private void compareCollations(String key, LogPosition primary, LogPosition replica) {
+    String mismatch =
+        replica.collationVersions().equals(primary.collationVersions())
+            ? null
+            : "the replica can sort text differently from its primary: it has %s instead of %s"
+                .formatted(replica.collationVersions(), primary.collationVersions());
+    if (mismatch != null && !mismatch.equals(collationMismatch)) {
+      LOGGER.warn("not reading the replica of {}: {}", key, mismatch);
+    }
+    collationMismatch = mismatch;
   }
 
   /** Repeats the same proof, for nodes that were down. */

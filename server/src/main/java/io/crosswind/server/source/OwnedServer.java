@@ -170,7 +170,10 @@ final class OwnedServer implements AutoCloseable {
           SourceErrors.createTransientError(
               SqlState.SERIALIZATION_FAILURE,
               Double.isInfinite(lagSeconds)
-                  ? "the replica's lag is unknown: it does not follow a reachable primary"
+                  ? lagTracker
+                      .findCollationMismatch()
+                      .orElse(
+                          "the replica's lag is unknown: it does not follow a reachable primary")
                   : "the replica was last proven current %.1f s ago; the limit is %.1f s"
                       .formatted(lagSeconds, maxLagSeconds.getAsDouble())));
     }

@@ -13,6 +13,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.node.TestCluster;
+import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
 import io.crosswind.server.postgres.TestStandby;
 import java.io.IOException;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shows the known issues of snapshots and connections. */
@@ -48,19 +51,7 @@ class OpenSourceBugsTest {
       value = "the definition check reads only the source's own catalog",
       withExceptions = AssertionError.class)
   void losesNoRowsOfAForeignTableThatItsServerRewrites() throws IOException {
-    server.executeScript("postgres", "CREATE DATABASE remote");
-    server.executeScript(
-        "remote",
-        "CREATE TABLE first AS SELECT generate_series(1, 100) AS a; CREATE TABLE second AS TABLE first");
-    server.executeScript(
-        "postgres",
-        """
-        CREATE EXTENSION postgres_fdw;
-        CREATE SERVER remote FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%d', dbname 'remote');
-        CREATE USER MAPPING FOR PUBLIC SERVER remote OPTIONS (password_required 'false');
-        IMPORT FOREIGN SCHEMA public FROM SERVER remote INTO public
-        """
-            .formatted(server.getPort()));
+    createForeignTables();
     try (var gateway =
             new TestGateway(TestGateway.createConfig(directory, server.getPort(), 10), 1);
         SnapshotLease lease = gateway.openSnapshot()) {
@@ -77,15 +68,31 @@ class OpenSourceBugsTest {
     }
   }
 
+  /** Shows that the source alone has the anomaly of the previous test, in one statement. */
   @Test
-  void rotatesTransactionsUnderOverlappingQueries() throws IOException {
-    assertThat(measureTransactionAgeSeconds(8)).isLessThan(10);
+  void sourceAloneLosesTheRowsOfAForeignTableThatItsServerRewrites() {
+    createForeignTables();
+    try (PostgresConnection loader = server.openConnection("remote")) {
+      loader.executeScript("BEGIN; TRUNCATE second; INSERT INTO second TABLE first");
+      var rowCount = startTask(() -> server.queryLong("SELECT count(*) FROM second"));
+      TestPostgres.waitUntil(
+          () -> server.queryLong("SELECT count(*) FROM pg_locks WHERE NOT granted") == 1);
+      loader.executeScript("COMMIT");
+
+      assertThat(rowCount.join()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 8})
+  void rotatesTransactionsUnderOverlappingQueries(int maxConnections) throws IOException {
+    assertThat(measureTransactionAgeSeconds(maxConnections)).isLessThan(10);
   }
 
   @Test
   @ExpectedToFail(value = "a single exporter cannot rotate", withExceptions = AssertionError.class)
   void rotatesTransactionsUnderOverlappingQueriesWithFewConnections() throws IOException {
-    assertThat(measureTransactionAgeSeconds(7)).isLessThan(10);
+    assertThat(measureTransactionAgeSeconds(4)).isLessThan(10);
   }
 
   @Test
@@ -168,6 +175,22 @@ class OpenSourceBugsTest {
             .hasMessageContaining("the limit is 3.0 s");
       }
     }
+  }
+
+  private void createForeignTables() {
+    server.executeScript("postgres", "CREATE DATABASE remote");
+    server.executeScript(
+        "remote",
+        "CREATE TABLE first AS SELECT generate_series(1, 100) AS a; CREATE TABLE second AS TABLE first");
+    server.executeScript(
+        "postgres",
+        """
+        CREATE EXTENSION postgres_fdw;
+        CREATE SERVER remote FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%d', dbname 'remote');
+        CREATE USER MAPPING FOR PUBLIC SERVER remote OPTIONS (password_required 'false');
+        IMPORT FOREIGN SCHEMA public FROM SERVER remote INTO public
+        """
+            .formatted(server.getPort()));
   }
 
   /** Returns the age of the oldest transaction after 12 s of leases that overlap without a gap. */

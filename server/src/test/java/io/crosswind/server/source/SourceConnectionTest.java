@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -17,6 +18,7 @@ import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.local.PostgresInstallation;
+import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
@@ -110,6 +112,35 @@ class SourceConnectionTest {
   }
 
   @Test
+  void takeoverWaitsForTheBackendsThatItHasTerminated() throws IOException {
+    ClusterConfig config = TestGateway.createConfig(directory, server.getPort(), 8);
+    try (var older = new TestGateway(config, 1)) {
+      assertThat(queryValue(older.openSnapshot(), "TABLE public.t")).isEqualTo("1");
+      waitUntil(() -> server.queryLong(SESSION_COUNT_SQL + " AND state LIKE 'idle%'") >= 6);
+      long processId =
+          server.queryLong(
+              "SELECT pid FROM pg_stat_activity WHERE application_name LIKE '% worker' AND wait_event = 'ClientRead' ORDER BY state_change LIMIT 1");
+      // A stopped backend exits late, like one of a server without free cores.
+      sendSignal("STOP", processId);
+      try (var newer = new TestGateway(config, 2)) {
+        try {
+          String newSessionCountSql = SESSION_COUNT_SQL + " AND application_name LIKE '% 2 %'";
+          waitUntil(() -> server.queryLong(newSessionCountSql) > 0);
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(800));
+        } finally {
+          sendSignal("CONT", processId);
+        }
+
+        assertThat(queryValue(newer.openSnapshot(), "TABLE public.t")).isEqualTo("1");
+        assertThat(
+                server.queryLong(
+                    "SELECT (1000 * extract(epoch FROM max(backend_start) - min(backend_start)))::int FROM pg_stat_activity WHERE application_name LIKE '% 2 control'"))
+            .isGreaterThanOrEqualTo(800);
+      }
+    }
+  }
+
+  @Test
   void refusesTheSystemTrustStoreWithoutHostNameVerification() throws IOException {
     String sources =
         "sources: [{name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres?sslmode=require&sslrootcert=system'}]\n"
@@ -197,5 +228,12 @@ class SourceConnectionTest {
       limited.executeScript("postgres", "VACUUM t");
       assertThat(getError(lease, sql).sqlState()).isEqualTo("72000");
     }
+  }
+
+  private static void sendSignal(String signal, long processId) {
+    assertThat(
+            TestCluster.runProcess(
+                new ProcessBuilder("sh", "-c", "kill -%s %d".formatted(signal, processId)), ""))
+        .isEmpty();
   }
 }

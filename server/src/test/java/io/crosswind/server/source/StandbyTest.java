@@ -8,6 +8,7 @@ import static io.crosswind.server.source.TestGateway.queryValue;
 import static io.crosswind.server.source.TestGateway.startTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
@@ -318,6 +319,36 @@ class StandbyTest {
             .hasMessage("cancelled");
         assertThat(queryValue(lease, COUNT_SQL)).isEqualTo("10000");
       }
+    }
+  }
+
+  @Test
+  void replicaWithOtherCollationVersionsIsNotRead(@TempDir Path serverDirectory)
+      throws IOException {
+    gateway.close();
+    try (var source = new TestPostgres(serverDirectory);
+        var replica = new TestStandby(source, "")) {
+      gateway =
+          new TestGateway(
+              createReplicaConfig(source.getPort(), replica), 2, directory.resolve("proofs.json"));
+      waitUntil(() -> Double.isFinite(getLagSeconds()));
+
+      // Without this collation, the primary reports no ICU version.
+      replica.executeSql("SELECT pg_wal_replay_pause()");
+      waitUntil(
+          () -> replica.queryLong("SELECT (pg_get_wal_replay_pause_state() = 'paused')::int") == 1);
+      source.executeScript("postgres", "DROP COLLATION \"und-x-icu\"");
+
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .untilAsserted(() -> {
+            try (SnapshotLease lease = gateway.gateway.openSnapshot("r", true)) {
+              assertThatThrownBy(() -> queryValue(lease, "SELECT 1"))
+                  .hasMessageContaining("the replica can sort text differently from its primary");
+            }
+          });
+      replica.executeSql("SELECT pg_wal_replay_resume()");
+      waitUntil(() -> Double.isFinite(getLagSeconds()));
     }
   }
 

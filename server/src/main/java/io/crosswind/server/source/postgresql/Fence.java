@@ -2,13 +2,16 @@ package io.crosswind.server.source.postgresql;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.source.SourceDriver;
 import io.crosswind.server.source.SourceErrors;
+import java.time.Duration;
 import java.util.stream.Collectors;
 
 /**
@@ -32,6 +35,14 @@ final class Fence {
              count(CASE WHEN epoch <= $2::bigint THEN pg_terminate_backend(pid) END)
       FROM other\
       """;
+
+  /**
+   * Terminated backends count toward {@code max_connections}, but a hung one must not block a
+   * claim.
+   */
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final String prefix;
   private final String clusterPrefixRegex;
@@ -83,11 +94,18 @@ final class Fence {
 
   /** Claims the server through the session's first connection, before any other is opened. */
   void claimServer(PostgresConnection connection) {
-    String higherEpoch =
-        connection
-            .execute(CLAIM_SQL, clusterPrefixRegex, Long.toString(epoch))
-            .getFirstRow()
-            .getNullableString(0);
+    long startNanos = System.nanoTime();
+    while (terminateOlderSessions(connection) > 0
+        && System.nanoTime() - startNanos < EXIT_TIMEOUT.toNanos()) {
+      Uninterruptibles.sleepUninterruptibly(EXIT_POLL_INTERVAL);
+    }
+  }
+
+  /** Returns the number of sessions that had not exited yet. */
+  private long terminateOlderSessions(PostgresConnection connection) {
+    CommandResult.Row row =
+        connection.execute(CLAIM_SQL, clusterPrefixRegex, Long.toString(epoch)).getFirstRow();
+    String higherEpoch = row.getNullableString(0);
     if (higherEpoch != null) {
       throw new QueryException(
           SourceErrors.createTransientError(
@@ -96,5 +114,6 @@ final class Fence {
                       .formatted(higherEpoch, epoch))
               .withCause(QueryError.Cause.NO_REACHABLE_SERVER));
     }
+    return row.getLong(1);
   }
 }

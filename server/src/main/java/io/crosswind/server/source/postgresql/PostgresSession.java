@@ -11,6 +11,7 @@ import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ServerConfig;
+import io.crosswind.server.postgres.CollationVersions;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
@@ -44,7 +45,10 @@ final class PostgresSession implements ServerSession {
   private static final long LOGIN_STATE_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long UNRESPONSIVE_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /** From this limit on, there is a second control connection, and one is left for a takeover. */
+  /** From this limit on, there are two control connections, whose transactions alternate. */
+  private static final int MIN_CONNECTIONS_WITH_ROTATION = 5;
+
+  /** From this limit on, one connection is left for a takeover. */
   private static final int MIN_CONNECTIONS_WITH_SPARES = 8;
 
   /** Beyond this round trip, opening a connection is so slow that the whole pool is kept warm. */
@@ -59,9 +63,11 @@ final class PostgresSession implements ServerSession {
             (pg_control_checkpoint()).timeline_id)
           ELSE ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint END,
         CASE WHEN r THEN coalesce(pg_last_wal_replay_lsn(), '0/0')
-          ELSE pg_current_wal_flush_lsn() END - '0/0', r
+          ELSE pg_current_wal_flush_lsn() END - '0/0', r,
+        format('libc "%%s" and ICU "%%s"', %s, %s)
       FROM pg_is_in_recovery() AS r\
-      """;
+      """
+          .formatted(CollationVersions.LIBC_SQL, CollationVersions.ICU_SQL);
 
   /**
    * The status is null without {@code pg_read_all_stats}. A receiver that cannot stream stays
@@ -113,14 +119,18 @@ final class PostgresSession implements ServerSession {
             first.executePipeline(List.of(LoginState.createCommand())).getFirst());
     monitorControl = new ControlConnection(first, sessionToken);
     boolean hasSpares = server.maxConnections() >= MIN_CONNECTIONS_WITH_SPARES;
+    boolean hasSecondControl =
+        hasSpares
+            || (server.maxConnections() >= MIN_CONNECTIONS_WITH_ROTATION
+                && loginState.canShareSnapshots());
     workers =
         new WorkerPool(
             this::openWorker,
             this::awaitBackendExit,
-            server.maxConnections() - (hasSpares ? 3 : 1),
+            server.maxConnections() - (hasSecondControl ? 2 : 1) - (hasSpares ? 1 : 0),
             sessionToken);
     controls =
-        hasSpares
+        hasSecondControl
             ? List.of(
                 new ControlConnection(connector.openControl(fence.getControlName()), sessionToken),
                 monitorControl)
@@ -225,7 +235,8 @@ final class PostgresSession implements ServerSession {
   @Override
   public LogPosition readLogPosition() {
     CommandResult.Row row = readControlRow(LOG_POSITION_SQL);
-    return new LogPosition(row.getString(0), row.getLong(1), row.getLong(2), row.getBoolean(3));
+    return new LogPosition(
+        row.getString(0), row.getLong(1), row.getLong(2), row.getBoolean(3), row.getString(4));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.crosswind.server.source.postgresql;
 
+import io.crosswind.planner.algebra.Determinism;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.SourceTable;
@@ -112,7 +113,9 @@ final class SchemaQueries {
             WHERE rulename = '_RETURN' AND (SELECT relkind FROM pg_class WHERE oid = id) = 'v'
             UNION ALL SELECT polqual::text FROM member JOIN pg_policy ON polrelid = id
           ), called AS (
-            SELECT p.oid, provolatile, p.oid >= 16384 AND prolang NOT IN (12, 13) AS is_user_code
+            SELECT p.oid, provolatile, proretset, p.oid >= 16384 AND prolang NOT IN (12, 13) AS is_user_code,
+              prokind = 'a' AND NOT (p.oid < 16384 AND (proname = ANY ('{%2$s}') OR proname IN ('sum', 'avg')
+                AND prorettype IN ('int8'::regtype, 'numeric'::regtype))) AS depends_on_row_order
             FROM pg_proc p WHERE p.oid = ANY (ARRAY(
               SELECT match[1]::oid FROM tree,
                 regexp_matches(text, ' :(?:funcid|opfuncid|aggfnoid|winfnoid) ([0-9]+)', 'g') AS match))
@@ -138,9 +141,13 @@ final class SchemaQueries {
                   AND refclassid = 'pg_proc'::regclass
                   AND (SELECT prolang NOT IN (12, 13) FROM pg_proc WHERE oid = refobjid) OFFSET 0) AS d),
             'isDeterministic', NOT EXISTS (SELECT FROM foreign_table)
-              AND NOT EXISTS (SELECT FROM called WHERE provolatile = 'v')
+              AND NOT EXISTS (SELECT FROM called
+                WHERE provolatile = 'v' OR depends_on_row_order OR is_user_code AND proretset)
+              AND NOT EXISTS (SELECT FROM pg_operator WHERE oid = ANY (ARRAY(
+                  SELECT match[1]::oid FROM tree, regexp_matches(text, ' :eqop ([0-9]+)', 'g') AS match))
+                AND oprleft <> ALL ('{int2,int4,int8,numeric,bool,date,time,timestamp,timestamptz,uuid,bytea,text,anyenum}'::regtype[]))
               AND NOT EXISTS (SELECT FROM tree WHERE text ~
-                ' :(limitCount|limitOffset|tablesample) [{]| :has(DistinctOn|WindowFuncs) true'),
+                ' :(limitCount|limitOffset|tablesample) [{]| :has(DistinctOn|WindowFuncs) true| :subLinkType 6 '),
             'readsClock', (c.relkind = 'v' OR row_security_active(c.oid))
               AND (EXISTS (SELECT FROM called WHERE oid IN (1386, 2059))
               OR EXISTS (SELECT FROM member JOIN pg_policy ON polrelid = id JOIN pg_class m ON m.oid = id
@@ -152,7 +159,9 @@ final class SchemaQueries {
             'isInheritanceParent', c.relkind = 'r' AND c.relhassubclass,
             'isPartitioned', c.relkind = 'p')\
           """
-              .formatted(ClockViews.CLOCK_NODE_REGEX);
+              .formatted(
+                  ClockViews.CLOCK_NODE_REGEX,
+                  String.join(",", Determinism.ORDER_INDEPENDENT_AGGREGATES));
 
   /** A key of an inheritance parent says nothing about the rows of its children. */
   private static final String KEYS_HOLD = "NOT (c.relkind = 'r' AND c.relhassubclass)";
