@@ -46,7 +46,8 @@ final class RatisSettings {
     // A power loss can tear the last write of every voter. StoredLog detects the truncation first.
     RaftServerConfigKeys.Log.setCorruptionPolicy(
         properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
-    RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
+    // Ratis purges and evicts whole segments, so the peaks of disk and heap vary by one segment.
+    RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("1MB"));
     RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
     RaftServerConfigKeys.Log.setPurgePreservationLogNum(properties, PRESERVED_ENTRY_COUNT);
@@ -56,7 +57,8 @@ final class RatisSettings {
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
     RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(
         properties, SNAPSHOT_INTERVAL_ENTRY_COUNT);
-    RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+    // An older snapshot is unusable, because the entries after it are purged.
+    RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 1);
     return properties;
   }
 

@@ -52,10 +52,10 @@ final class SnapshotFiles {
       syncPath(pendingPath);
       MD5Hash digest = MD5FileUtil.computeMd5ForFile(pendingPath.toFile());
       Files.move(pendingPath, path, StandardCopyOption.ATOMIC_MOVE);
+      // Ratis may delete the previous snapshot and the log as soon as the digest exists.
+      syncPath(path.getParent());
       // After the rename, because Ratis may at any time delete a digest that has no snapshot.
       MD5FileUtil.saveMD5File(path.toFile(), digest);
-      // The rename must be durable before Ratis deletes the log that the snapshot replaces.
-      syncPath(path.getParent());
       return new FileInfo(path, digest);
     } finally {
       Files.deleteIfExists(pendingPath);
