@@ -22,8 +22,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Whatever the released schema has, the current one must have under the same name, number and type.
- * After the protocol version is raised, that applies only to the messages in stored files. {@code
- * -Dcrosswind.releaseSchema} records the current schema as released.
+ * A change that raises the protocol version must keep only the messages in stored files, and must
+ * record its schema as released with {@code -Dcrosswind.releaseSchema}.
  */
 class WireSchemaTest {
   private static final Path RELEASED_SCHEMA = Path.of("src", "test", "resources", "released.proto");
@@ -48,10 +48,6 @@ class WireSchemaTest {
             "server_cluster_Command_Save",
             "server_results_ResultFile_Index");
     String text = ProtoFile.formatFile(schema);
-    if (System.getProperty("crosswind.releaseSchema") != null) {
-      Files.writeString(RELEASED_SCHEMA, text);
-    }
-
     String releasedText = Files.readString(RELEASED_SCHEMA);
     assertThat(listStoredMessages(releasedText))
         .contains(
@@ -67,6 +63,13 @@ class WireSchemaTest {
                 listDeclarations(releasedText, isFrozen), listDeclarations(text, isFrozen)))
         .as("released declarations that have changed; append instead, as RecordCodec describes")
         .isEmpty();
+
+    if (System.getProperty("crosswind.releaseSchema") != null) {
+      Files.writeString(RELEASED_SCHEMA, text);
+    }
+    assertThat(Files.readAllLines(RELEASED_SCHEMA))
+        .withFailMessage("PROTOCOL_VERSION has changed; rerun with -Dcrosswind.releaseSchema")
+        .contains(ProtoFile.PROTOCOL_VERSION_LINE);
   }
 
   /**
