@@ -8,8 +8,8 @@
 
 **Fix.** A non-voter stores the mark `incomplete`, and a node with that mark founds no log. A retired voter moves a log with another ID aside.
 
-**Open.** If every voter is replaced by a new machine in one edit, against the manual, and those start while all old nodes are down, they found a log. They cannot tell that from a new cluster whose non-voters are down. The old log stays in `query-log.damaged/`.
+If one edit replaced every voter by a new machine, and those started while all old nodes were down, they still founded a log. They cannot tell that from a new cluster whose non-voters are down, so founding now waits for every listed node. An edit that also deletes all old nodes describes another cluster.
 
-**Test.** `LogRecoveryTest.foundsNoSecondLogWhenTheOnlyVoterRoleMovesToANodeThatStartsFirst`. `LogRecoveryTest.keepsAQueryIfEveryVoterIsReplacedInOneEdit` shows what remains.
+**Test.** `LogRecoveryTest.foundsNoSecondLogWhenTheOnlyVoterRoleMovesToANodeThatStartsFirst` and `keepsAQueryIfEveryVoterIsReplacedInOneEdit`.
 
-**Cost.** Non-voters have a `query-log/` too.
+**Cost.** Non-voters have a `query-log/` too. A first start, or a reset, needs the non-voters as well. Setting a missing voter's `voter: false` no longer suffices, because that is exactly the file of the faulty edit; its entry must be deleted.

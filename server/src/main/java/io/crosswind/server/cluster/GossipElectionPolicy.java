@@ -9,7 +9,7 @@ import java.util.Set;
 
 /** Restricts elections by what the nodes tell each other outside Raft. */
 record GossipElectionPolicy(GossipMembership membership) implements ElectionPolicy {
-  private static final Duration VOTE_DELAY = Duration.ofMillis(1_500);
+  private static final Duration VOTE_DELAY = Duration.ofSeconds(2);
 
   /** How long an election waits for a live voter to read its stored log. */
   private static final Duration LOG_START_TIMEOUT = Duration.ofSeconds(10);

@@ -251,6 +251,10 @@ final class GossipMembership implements Membership {
     return listNodes().stream().flatMap(node -> findStatus(node.id()).stream()).toList();
   }
 
+  List<String> listMissingNodes() {
+    return listNodes().stream().map(NodeConfig::id).filter(node -> !isAlive(node)).toList();
+  }
+
   /** Returns the live nodes that are not draining. */
   List<NodeConfig> listAvailableNodes() {
     return listNodes().stream()
@@ -293,9 +297,7 @@ final class GossipMembership implements Membership {
   }
 
   long getHighestCommittedIndex() {
-    return committedPositions
-        .getOrDefault(LogPosition.getHistoryKey(logId), LogPosition.NONE)
-        .index();
+    return committedPositions.getOrDefault(logId, LogPosition.NONE).index();
   }
 
   Set<LogPosition> listCommittedPositions() {
@@ -309,10 +311,7 @@ final class GossipMembership implements Membership {
 
   private void recordCommit(LogPosition position) {
     if (position.index() >= 0) {
-      committedPositions.merge(
-          LogPosition.getHistoryKey(position.logId()),
-          position,
-          BinaryOperator.maxBy(LogPosition.ORDER));
+      committedPositions.merge(position.logId(), position, BinaryOperator.maxBy(LogPosition.ORDER));
     }
   }
 

@@ -257,7 +257,9 @@ final class ReplicatedQueryLog implements QueryLog {
     List<String> reachable = voters.stream().filter(membership::isAlive).toList();
     String description = "voters: %s; reachable: %s".formatted(voters, reachable);
     if (!membership.doesLogExist()) {
-      return description + "; a new log needs every voter";
+      return description
+          + "; a new log needs every voter and every other node; missing: "
+          + membership.listMissingNodes();
     }
     List<String> incomplete =
         reachable.stream()

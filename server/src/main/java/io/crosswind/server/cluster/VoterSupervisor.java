@@ -20,7 +20,6 @@ final class VoterSupervisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(VoterSupervisor.class);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
   private static final Duration COMMIT_STALL_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration FOUNDING_DELAY = Duration.ofSeconds(2);
 
   /** A log that fails again after a restart, on a disk that works, is damaged. */
   private static final int DAMAGE_FAILURE_COUNT = 2;
@@ -70,6 +69,11 @@ final class VoterSupervisor {
         voter.stop();
         LOGGER.warn(
             "this node's query log is not the one that the cluster uses; moved it to {}",
+            voter.moveStorageAside());
+      } else if (voter.isReplacementDue()) {
+        voter.stop();
+        LOGGER.info(
+            "the query log was upgraded without this node; moved the old copy to {}",
             voter.moveStorageAside());
       } else if (voter.isStarted()) {
         voter.maintainLog();
@@ -176,8 +180,8 @@ final class VoterSupervisor {
   }
 
   /**
-   * A node with an empty disk founds a log only once every voter is up and knows of none. A
-   * majority is not enough: it may consist of new or erased voters, while another holds a log.
+   * A node with an empty disk founds a log only once every node is up and knows of none. The voters
+   * are not enough: they may all be new, while a former voter holds a log.
    */
   private void startVoter() throws IOException {
     List<String> voters = membership.listConfiguredVoters();
@@ -186,8 +190,8 @@ final class VoterSupervisor {
         || (voterIndex >= 0 && (membership.doesLogExist() || voter.isAwaitingLog()))) {
       voter.start(List.of(), Math.max(0, voterIndex));
     } else if (voterIndex >= 0
-        && voters.stream().allMatch(membership::isAlive)
-        && membership.isViewComplete(FOUNDING_DELAY)) {
+        && membership.listMissingNodes().isEmpty()
+        && !membership.doesLogExist()) {
       LOGGER.info("creating the query log with voters {}", voters);
       voter.start(voters, voterIndex);
     } else if (membership.findLeader().isPresent()) {

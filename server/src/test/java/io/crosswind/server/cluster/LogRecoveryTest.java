@@ -26,6 +26,8 @@ import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Voters whose files are old, damaged, or from another log. */
@@ -69,7 +71,8 @@ class LogRecoveryTest {
     saveOnAllVoters("acknowledged");
     crashNodes(VOTERS);
     for (String node : VOTERS) {
-      flipBit(listFiles(node, "log_inprogress.*").getFirst(), 1 << 20);
+      Path segment = listFiles(node, "log_inprogress.*").getFirst();
+      flipBit(segment, (int) Files.size(segment) / 4);
     }
 
     startNodes(VOTERS);
@@ -166,6 +169,98 @@ class LogRecoveryTest {
     saveOnAllVoters("later");
     assertSaved("acknowledged", VOTERS);
     assertThat(cluster.getLog("n0").findQuery("old")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void replacesABackupWithoutALogIdFromBeforeAReset(int restartCount) throws IOException {
+    resetLogWithoutId(restartCount);
+    startNodes(VOTERS);
+    saveOnAllVoters("upgraded");
+
+    stopNodes("n0");
+    restoreBackups("n0");
+    startNodes("n0");
+    waitUntil(() -> Files.exists(directory.resolve("n0", "query-log", "log-id")));
+    saveOnAllVoters("later");
+    waitUntil(() -> cluster.getNode("n0").cluster().countLocalQueries() == 3);
+    assertThat(cluster.getLog("n0").findQuery("old")).isEmpty();
+    for (String node : List.of("n1", "n2")) {
+      stopNodes(node);
+      assertSaved("acknowledged", "n0");
+      startNodes(node);
+    }
+  }
+
+  @Test
+  void formsAQuorumWithAVoterThatMissedTheFirstElectionAfterAnUpgrade() throws IOException {
+    startCluster(3);
+    saveOnAllVoters("acknowledged");
+    stopAndDeleteLogIds();
+    startNodes("n0", "n1");
+    saveQuery("n0", "upgraded", "SELECT 1");
+    stopNodes("n0", "n1");
+
+    startNodes("n1", "n2");
+    assertSaved("acknowledged", "n1", "n2");
+    assertSaved("upgraded", "n1", "n2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no copy has a log ID, so the backup counts as the newest copy of the same log",
+      withExceptions = AssertionError.class)
+  void keepsAQueryIfABackupFromBeforeAResetIsRestoredBeforeTheUpgrade() throws IOException {
+    resetLogWithoutId(3);
+    restoreBackups("n0");
+
+    startNodes(VOTERS);
+    assertSaved("acknowledged", VOTERS);
+  }
+
+  /** Leaves stopped voters with a second log, and a backup of n0 with the first. */
+  private void resetLogWithoutId(int restartCount) throws IOException {
+    startCluster(3);
+    saveOnAllVoters("old");
+    for (int index = 0; index < restartCount; index++) {
+      stopNodes(VOTERS);
+      startNodes(VOTERS);
+      saveOnAllVoters("old" + index);
+    }
+    stopAndDeleteLogIds();
+    createBackups("n0");
+    for (String node : VOTERS) {
+      cluster.eraseDisk(node);
+    }
+    startNodes(VOTERS);
+    saveOnAllVoters("acknowledged");
+    stopAndDeleteLogIds();
+  }
+
+  /** Leaves the files as 0.2.0 does. */
+  private void stopAndDeleteLogIds() throws IOException {
+    stopNodes(VOTERS);
+    for (String node : VOTERS) {
+      Files.delete(directory.resolve(node, "query-log", "log-id"));
+    }
+  }
+
+  @Test
+  void retainsOnlyTheNewestSnapshot() throws IOException {
+    startCluster(1);
+    saveQuery("n0", "first", "SELECT 1");
+    stopNodes("n0");
+    startNodes("n0");
+    saveQuery("n0", "second", "SELECT 1");
+    stopNodes("n0");
+    startNodes("n0");
+    List<Path> oldSnapshots = listFiles("n0", "snapshot[.][0-9_]+");
+    assertThat(oldSnapshots).isNotEmpty();
+
+    saveLargeQueries();
+    waitUntil(() ->
+        listFiles("n0", "snapshot[.][0-9_]+").size() == 1
+            && oldSnapshots.stream().noneMatch(Files::exists));
   }
 
   @Test
@@ -299,9 +394,17 @@ class LogRecoveryTest {
     for (String node : VOTERS) {
       cluster.eraseDisk(node);
     }
+    ClusterConfig config = getMembership("n3").getConfig();
     startNodes(VOTERS);
+    for (String node : VOTERS) {
+      cluster
+          .getNode(node)
+          .cluster()
+          .updateConfig(ClusterTest.selectNodes(config, config.nodes().subList(0, 3)));
+    }
     saveOnAllVoters("acknowledged");
     saveView("n1", "new", 100);
+    cluster.updateConfig(config);
 
     cluster.getNode("n3").exchange().setSuspended(false);
     cluster.awaitQuorum();
@@ -330,9 +433,6 @@ class LogRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "new voters cannot tell an existing cluster from a new one",
-      withExceptions = AssertionError.class)
   void keepsAQueryIfEveryVoterIsReplacedInOneEdit() throws IOException {
     ClusterConfig config = TestConfigs.createConfig(directory, 2, ", voter: true", "sources: []");
     cluster =
@@ -345,7 +445,11 @@ class LogRecoveryTest {
             Files.writeString(file, Files.readString(file).replaceFirst("(n0.*)true", "$1false"))));
 
     startNodes("n1");
-    assertSaved("acknowledged", "n1");
+    assertNoLeader("n1");
+    assertThat(cluster.getLog("n1").describeQuorum()).contains("every other node; missing: [n0]");
+    startNodes("n0");
+    waitUntil(() -> listFiles("n0", "log_.*").isEmpty());
+    assertSaved("acknowledged", "n0", "n1");
   }
 
   private void saveView(String node, String name, long transactionId) {

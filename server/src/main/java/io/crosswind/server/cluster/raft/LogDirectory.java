@@ -27,6 +27,8 @@ final class LogDirectory {
   private volatile long logId;
   private volatile boolean isIncomplete;
   private volatile boolean hasEntries;
+  private volatile boolean hasSeenFirstElection;
+  private volatile boolean isReplacementDue;
   private @Nullable StoredLog inspectedLog;
 
   LogDirectory(Path root, UUID groupId) {
@@ -101,12 +103,27 @@ final class LogDirectory {
     return otherLogId == logId || (logId == 0 && (otherLogId < 0 || !hasEntries));
   }
 
-  /** Stores {@code newLogId} if this copy has no ID. Throws if it belongs to another log. */
+  /** Records that this copy was compared with a candidate's before their log had an ID. */
+  void recordFirstElection() {
+    hasSeenFirstElection = true;
+  }
+
+  /** Returns whether a leader exists whose log this copy cannot be shown to belong to. */
+  boolean isReplacementDue() {
+    return isReplacementDue && logId == 0;
+  }
+
+  /** Stores {@code newLogId} if this copy has no ID. Throws if it may belong to another log. */
   void joinLog(long newLogId) throws IOException {
     if (newLogId == 0 || !canBelongTo(newLogId)) {
       throw new IOException("this node has the log %d, not %d".formatted(logId, newLogId));
     }
     if (logId == 0) {
+      if (hasEntries && !hasSeenFirstElection) {
+        // Raft would keep the entries of a backup from before a reset if their terms match.
+        isReplacementDue = true;
+        throw new IOException("this node's entries may not belong to the log " + newLogId);
+      }
       storeLogId(newLogId);
       joinLog(newLogId);
     }
@@ -148,6 +165,7 @@ final class LogDirectory {
     deleteTree(root);
     hasEntries = false;
     isIncomplete = false;
+    isReplacementDue = false;
     logId = 0;
     inspectedLog = null;
   }

@@ -22,13 +22,12 @@ public record LogPosition(long logId, long term, long index) {
         : new LogPosition(logId, entry.getTerm(), entry.getIndex());
   }
 
-  /** Returns a key that is equal for an upgraded log and for its copies that have no ID yet. */
-  public static long getHistoryKey(long logId) {
-    return Math.max(logId, 0);
-  }
-
-  /** Returns false for positions in unrelated logs. */
+  /**
+   * Returns false for positions in unrelated logs. A copy without an ID may be unrelated to an
+   * upgraded log, so it can be before that log, but never after it.
+   */
   public boolean isAfter(LogPosition other) {
-    return getHistoryKey(logId) == getHistoryKey(other.logId) && ORDER.compare(this, other) > 0;
+    return (logId == other.logId || (logId < 0 && other.logId == 0))
+        && ORDER.compare(this, other) > 0;
   }
 }

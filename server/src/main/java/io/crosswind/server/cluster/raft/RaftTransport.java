@@ -297,6 +297,9 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private RequestVoteReplyProto answerVote(long candidateLogId, RequestVoteRequestProto request)
       throws IOException {
+    if (candidateLogId == 0 && !request.getPreVote()) {
+      directory.recordFirstElection();
+    }
     if (!directory.canBelongTo(candidateLogId) || !isElectable(candidateLogId, request)) {
       throw new IOException("the candidate's log lacks committed entries");
     }

@@ -140,6 +140,11 @@ public final class RaftVoter {
     return isStarted() ? directory.canBelongTo(leaderLogId) : !isStartRefused;
   }
 
+  /** Returns whether the stored log has no ID, and a leader was elected without it. */
+  public boolean isReplacementDue() {
+    return directory.isReplacementDue();
+  }
+
   /**
    * Continues the stored log if there is one. Otherwise founds a log with {@code foundingVoters}
    * or, if that is empty, waits without voting for a leader to send the log. Does nothing while
