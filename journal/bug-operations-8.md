@@ -6,8 +6,10 @@
 
 **Cause.** Any process with a listed ID was accepted.
 
-**Fix.** A greeting names the sender's own address. If that differs from the configuration, or another process with the ID is connected, the receiver dials the configured address and accepts only the process that answers there. Comparing addresses alone would refuse nodes behind a proxy. This also keeps the two processes from forming two majorities, unless both have the same address and the receiver is cut off from the new one.
+**Fix.** A node accepts a new process only after dialing the configured address and finding that process there. A node that waits to be dialed announces itself, so a peer that is still connected to the old machine looks again and disconnects from it.
 
-**Test.** `TcpExchangeTest.refusesTheOldMachineOfAReplacedNode`.
+**Failed attempt.** The first fix dialed only if the greeting named another address or the ID was connected. An old machine whose host name had moved was still accepted while its replacement was unreachable, and an existing connection to it was kept.
 
-**Cost.** A node whose address differs between files connects one retry later.
+**Test.** `TcpExchangeTest.refusesTheOldMachineOfAReplacedNode`, `refusesAProcessThatDoesNotAnswerAtTheAddressThatItClaims` and `disconnectsFromAProcessWhoseAddressHasMovedToAnother`.
+
+**Cost.** The first connection to a process takes up to three more round trips, so a starting voter waits 2 s instead of 1.5 s for missing nodes. A direct link needs both nodes to reach each other's port, as the manual always required. If one address leads to different machines from different nodes, no node can tell.

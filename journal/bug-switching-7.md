@@ -1,4 +1,4 @@
-# switching-7, K24: a transfer over a very slow link is restarted (open)
+# switching-7, K24: a transfer over a very slow link was restarted
 
 **Found by** an independent test of plan switches.
 
@@ -6,10 +6,10 @@
 
 **Cause.** Two. Only whole chunks counted as progress, with a timeout of 15 s. And the link's queue holds under three packets, so the transfer pushes the control connections into TCP's backoff, and the nodes count each other as failed.
 
-**Fix.** Partial: a chunk is not stalled while its first link delivers bytes, or for two minutes after it. That ended the stall errors, but not the failovers.
+**Fix.** A chunk is not stalled while its first link delivers bytes, or for two minutes after it. While heartbeats are overdue, the receiver counts each part of a frame as one, and acknowledges it on the same connection, which tells the sender that the process is running.
 
-**Failed attempt.** The receiver also counted arriving bytes of a message as a heartbeat. In one run each, the first failover came after 51 s instead of 32 s. The sender and the other nodes have only TCP's acknowledgements, which a paused process sends too. It was reverted.
+**Failed attempt.** Counting the bytes only at the receiver delayed the first failover from 32 to 51 s. The sender had only TCP's acknowledgements, which a paused process sends too.
 
-**Test.** `ReliableStreamTest.waitsLongerForAChunkWhileItsLinkDeliversBytes`, `CongestedLinkTest.keepsAPeerReachableWhileItReceivesATransfer`.
+**Test.** `ReliableStreamTest.waitsLongerForAChunkWhileItsLinkDeliversBytes`, `CongestedLinkTest.keepsAPeerReachableWhileItReceivesATransfer`. The original case at 60 kbit/s now finishes.
 
-**Cost.** A stream that is lost behind a working first link is retried after two minutes instead of 15 s. The second test is expected to fail.
+**Cost.** A stream that is lost behind a working first link is retried after two minutes instead of 15 s. On such a link, a paused sender counts as alive until its kernel has sent what it had buffered.

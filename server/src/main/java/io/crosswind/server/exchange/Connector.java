@@ -15,8 +15,9 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ final class Connector {
   private final EventLoopGroup eventLoop;
   private final @Nullable SslContext clientTls;
   private final @Nullable SslContext serverTls;
-  private final Set<DialKey> openDials = ConcurrentHashMap.newKeySet();
+  private final Map<DialKey, CompletableFuture<Boolean>> openDials = new ConcurrentHashMap<>();
 
   Connector(Transport transport, EventLoopGroup eventLoop, Optional<NodeCertificate> certificate) {
     this.transport = transport;
@@ -61,41 +62,57 @@ final class Connector {
   /** Dials the control connection and, once that is established, the others. */
   void dialMissingLanes(Link link) {
     NodeConfig peer = link.getPeer();
-    if (transport.isSuspended() || transport.getLocalNode().compareTo(peer.id()) > 0) {
+    if (transport.isSuspended()) {
+      return;
+    }
+    if (transport.getLocalNode().compareTo(peer.id()) > 0) {
+      if (!link.hasLane(Lane.CONTROL)) {
+        // The peer does not dial while it is connected to another process with this node's ID.
+        var _ = transport.probeAddress(link);
+      }
       return;
     }
     int laneCount = link.hasLane(Lane.CONTROL) ? Lane.COUNT : 1;
     for (int index = 0; index < laneCount; index++) {
       if (!link.hasLane(index)) {
-        startDial(peer, index);
+        var _ = startDial(peer, index);
       }
     }
   }
 
-  /** Does nothing while an earlier connection for {@code laneIndex} is open. */
-  void startDial(NodeConfig peer, int laneIndex) {
+  /** Completes when the connection closes. Shares an open connection for {@code laneIndex}. */
+  CompletableFuture<Boolean> startDial(NodeConfig peer, int laneIndex) {
     DialKey key = new DialKey(peer.id(), laneIndex);
-    if (openDials.add(key)) {
-      // Name resolution blocks, so it must not run on the event loop.
-      Thread.startVirtualThread(() -> dialLane(peer, key));
+    var closeFuture = new CompletableFuture<Boolean>();
+    CompletableFuture<Boolean> existing = openDials.putIfAbsent(key, closeFuture);
+    if (existing != null) {
+      return existing;
     }
+    Runnable onClose =
+        () -> {
+          openDials.remove(key);
+          closeFuture.complete(true);
+        };
+    // Name resolution blocks, so it must not run on the event loop.
+    Thread.startVirtualThread(() -> dialLane(peer, laneIndex, onClose));
+    return closeFuture;
   }
 
-  private void dialLane(NodeConfig peer, DialKey key) {
+  private void dialLane(NodeConfig peer, int laneIndex, Runnable onClose) {
     InetSocketAddress address = new InetSocketAddress(peer.host(), peer.clusterPort());
     if (address.isUnresolved() || eventLoop.isShuttingDown()) {
-      openDials.remove(key);
+      onClose.run();
       return;
     }
     new Bootstrap()
         .group(eventLoop)
         .channel(EpollSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-        .handler(createInitializer(clientTls, peer.id(), key.laneIndex()))
+        .handler(createInitializer(clientTls, peer.id(), laneIndex))
         .connect(address)
         .channel()
         .closeFuture()
-        .addListener(_ -> openDials.remove(key));
+        .addListener(_ -> onClose.run());
   }
 
   private ChannelInitializer<Channel> createInitializer(

@@ -41,7 +41,10 @@ sealed interface Frame {
   record Fragment(long ackId, int totalByteCount, int offset, byte[] bytes) implements Frame {}
 
   /** Confirms that the envelope with this nonzero {@code ackId} arrived. */
-  record Ack(long ackId) implements Frame {}
+  record Ack(long ackId) implements Frame {
+    /** Confirms only that a part of a frame arrived. */
+    static final Ack PROGRESS = new Ack(0);
+  }
 
   /** Random bytes that the receiver discards. */
   record Padding(byte[] bytes) implements Frame {}

@@ -12,6 +12,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -46,6 +47,7 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private int laneIndex;
   private @Nullable Lane lane;
   private @Nullable Link link;
+  private boolean hasReadFrame;
 
   /** {@code dialedNode} is null, and {@code laneIndex} unused, on an accepted connection. */
   LaneHandler(Transport transport, @Nullable String dialedNode, int laneIndex) {
@@ -76,6 +78,7 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) throws IOException {
+    hasReadFrame = true;
     Frame frame;
     try {
       frame = RecordCodec.decodeValue(Frame.class, ByteBufUtil.getBytes(buffer));
@@ -90,6 +93,14 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
     } else {
       throw new ProtocolException("the first frame is not a greeting");
     }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (link != null && !hasReadFrame && !Lane.isControl(laneIndex)) {
+      link.receivePartialFrame(laneIndex);
+    }
+    hasReadFrame = false;
   }
 
   @Override
@@ -136,22 +147,54 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
     }
     verifyCertificate(context, hello.node());
     Lane greetedLane = Objects.requireNonNull(lane);
-    if (hello.laneIndex() == PROBE_LANE_INDEX) {
-      if (dialedNode == null) {
-        laneIndex = PROBE_LANE_INDEX;
-        sendHello(greetedLane);
+    if (dialedNode != null) {
+      greetedLink.confirmIncarnation(hello.incarnation());
+    }
+    if (hello.laneIndex() != PROBE_LANE_INDEX) {
+      if (greetedLink.isConfirmedProcess(hello.incarnation())) {
+        attachLane(context, greetedLink, hello);
       } else {
-        greetedLink.confirmIncarnation(hello.incarnation());
-        greetedLane.close();
+        // The first probe may have started before the peer was listening.
+        var _ =
+            transport
+                .probeAddress(greetedLink)
+                .thenComposeAsync(
+                    _ ->
+                        greetedLink.isConfirmedProcess(hello.incarnation())
+                            ? CompletableFuture.completedFuture(true)
+                            : transport.probeAddress(greetedLink),
+                    context.executor())
+                .thenRunAsync(() -> attachLane(context, greetedLink, hello), context.executor());
       }
+    } else if (dialedNode != null) {
+      greetedLane.close();
+    } else {
+      laneIndex = PROBE_LANE_INDEX;
+      sendHello(greetedLane);
+      if (greetedLink.isConnectedToAnotherProcess(hello.incarnation())) {
+        var _ = transport.probeAddress(greetedLink);
+      }
+    }
+  }
+
+  private void attachLane(ChannelHandlerContext context, Link greetedLink, Frame.Hello hello) {
+    Lane greetedLane = Objects.requireNonNull(lane);
+    if (!context.channel().isActive()
+        || transport.isSuspended()
+        || !greetedLink.equals(transport.findLink(hello.node()))) {
+      greetedLane.close();
       return;
     }
-    if (dialedNode == null && !greetedLink.isExpectedProcess(hello)) {
-      transport.probeAddress(greetedLink);
-      throw new ProtocolException(
-          "a process at %s claims to be node %s, and is refused unless it also answers at %s"
-              .formatted(
-                  hello.address(), hello.node(), Transport.formatAddress(greetedLink.getPeer())));
+    if (!greetedLink.isConfirmedProcess(hello.incarnation())) {
+      exceptionCaught(
+          context,
+          new ProtocolException(
+              "a process at %s claims to be node %s, and is refused unless it also answers at %s"
+                  .formatted(
+                      hello.address(),
+                      hello.node(),
+                      Transport.formatAddress(greetedLink.getPeer()))));
+      return;
     }
     if (dialedNode == null) {
       laneIndex = Objects.checkIndex(hello.laneIndex(), Lane.COUNT);

@@ -58,6 +58,8 @@ final class Link {
       new Frame.Heartbeat(0, 0, List.of(), false, List.of(), 0);
   private long lastHeartbeatMicros;
   private long lastEchoedMicros;
+  private long lastRoundTripMicros;
+  private long lastProgressMicros;
   private volatile long lastReceiveNanos = System.nanoTime();
   private int silentTickCount;
 
@@ -150,13 +152,19 @@ final class Link {
   /** Records which process has answered at the peer's configured address. */
   void confirmIncarnation(long incarnation) {
     confirmedIncarnation = incarnation;
+    if (isConnectedToAnotherProcess(incarnation)) {
+      closeLanes();
+      transport.handleDisconnected();
+    }
   }
 
-  /** Returns false if {@code hello} may come from a replaced machine that has the peer's ID. */
-  boolean isExpectedProcess(Frame.Hello hello) {
-    return hello.incarnation() == confirmedIncarnation
-        || (Transport.formatAddress(peer).equals(hello.address())
-            && (hello.incarnation() == peerIncarnation || !isHeard()));
+  /** Returns false if {@code incarnation} may be a replaced machine that has the peer's ID. */
+  boolean isConfirmedProcess(long incarnation) {
+    return incarnation == confirmedIncarnation;
+  }
+
+  boolean isConnectedToAnotherProcess(long incarnation) {
+    return hasLane(Lane.CONTROL) && incarnation != peerIncarnation;
   }
 
   void addLane(int index, Lane lane, long incarnation) {
@@ -353,7 +361,32 @@ final class Link {
     }
   }
 
+  /**
+   * On a slow link a transfer can hold up the control connection for many seconds. Its bytes then
+   * stand for the peer's heartbeats, and their acknowledgements for this node's.
+   */
+  void receivePartialFrame(int laneIndex) {
+    long nowMicros = transport.readClockMicros();
+    long intervalMicros =
+        TimeUnit.MILLISECONDS.toMicros(lastHeartbeat.intervalMillis() + SILENCE_MARGIN_MILLIS);
+    if (nowMicros - Math.max(lastRoundTripMicros, lastProgressMicros) > intervalMicros) {
+      lastProgressMicros = nowMicros;
+      recordTransferProgress();
+      writeFrame(laneIndex, Frame.Ack.PROGRESS);
+    }
+  }
+
+  /** Leaves the link silent, so that control messages still prefer a relay. */
+  private void recordTransferProgress() {
+    silentTickCount = 0;
+    unansweredTickCount = 0;
+  }
+
   void receiveFrame(Frame frame) {
+    if (Frame.Ack.PROGRESS.equals(frame)) {
+      recordTransferProgress();
+      return;
+    }
     silentTickCount = 0;
     isRecentlyHeard = hasLane(Lane.CONTROL);
     lastReceiveNanos = System.nanoTime();
@@ -384,6 +417,7 @@ final class Link {
     lastHeartbeat = heartbeat;
     lastHeartbeatMicros = transport.readClockMicros();
     if (heartbeat.echoMicros() != 0) {
+      lastRoundTripMicros = lastHeartbeatMicros;
       unansweredTickCount = 0;
       long rttNanos =
           TimeUnit.MICROSECONDS.toNanos(Math.max(1, lastHeartbeatMicros - heartbeat.echoMicros()));

@@ -33,7 +33,11 @@ public final class TcpExchange implements Exchange, AutoCloseable {
 
   private record Handler(Class<?> type, BiFunction<String, Object, Object> function) {}
 
-  private record PendingCall(String node, CompletableFuture<Envelope> response) {}
+  private record PendingCall(String node, CompletableFuture<Envelope> response) {
+    void failResponse() {
+      response.completeExceptionally(new QueryException(createNodeError(node, "is unreachable")));
+    }
+  }
 
   private final Transport transport;
   private final Map<Integer, Handler> handlers = new ConcurrentHashMap<>();
@@ -259,11 +263,23 @@ public final class TcpExchange implements Exchange, AutoCloseable {
     long callId = lastCallId.incrementAndGet();
     Envelope envelope = Envelope.wrapMessage(request, callId, Priority.CONTROL);
     CompletableFuture<Envelope> response = new CompletableFuture<>();
-    pendingCalls.put(callId, new PendingCall(node, response));
+    var call = new PendingCall(node, response);
+    pendingCalls.put(callId, call);
     CompletableFuture<R> result =
         response.thenApplyAsync(
             reply -> decodeResponse(reply, type), chooseExecutor(request.getClass()));
     Transmission transmission = sendEnvelope(node, envelope);
+    if (!isReachable(node)) {
+      // No change of reachability would end this call.
+      var _ =
+          Timeouts.scheduleTask(
+              Transport.ROUTE_TIMEOUT,
+              () -> {
+                if (!isReachable(node) || transmission.getState() == Transmission.State.LOST) {
+                  call.failResponse();
+                }
+              });
+    }
     var _ =
         result.whenComplete((_, _) -> {
           pendingCalls.remove(callId);
@@ -337,9 +353,7 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   private void failUnreachableCalls() {
     for (PendingCall call : pendingCalls.values()) {
       if (!isReachable(call.node())) {
-        call.response()
-            .completeExceptionally(
-                new QueryException(createNodeError(call.node(), "is unreachable")));
+        call.failResponse();
       }
     }
   }

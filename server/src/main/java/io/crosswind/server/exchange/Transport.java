@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
@@ -37,6 +38,8 @@ final class Transport implements AutoCloseable {
   private static final long SILENCE_CHECK_MILLIS = 50;
   private static final long ROUTE_RETRY_MILLIS = 50;
   private static final int MAX_ROUTE_RETRY_COUNT = 20;
+  static final Duration ROUTE_TIMEOUT =
+      Duration.ofMillis(MAX_ROUTE_RETRY_COUNT * ROUTE_RETRY_MILLIS);
 
   private final NodeConfig localNode;
   private final long incarnation = new SecureRandom().nextLong(1, Long.MAX_VALUE);
@@ -97,8 +100,9 @@ final class Transport implements AutoCloseable {
     return node.host() + ":" + node.clusterPort();
   }
 
-  void probeAddress(Link link) {
-    connector.startDial(link.getPeer(), LaneHandler.PROBE_LANE_INDEX);
+  /** Completes once the probe has ended, with or without an answer. */
+  CompletableFuture<Boolean> probeAddress(Link link) {
+    return connector.startDial(link.getPeer(), LaneHandler.PROBE_LANE_INDEX);
   }
 
   long getIncarnation() {

@@ -160,7 +160,7 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
             FileResultWriter.getPageByteCount(read.pageIndex())
                 / ResultUpload.MIN_BYTES_PER_SECOND);
     for (String node : nodes) {
-      // A call to a node that is already unreachable fails only at its timeout.
+      // A call to an unreachable node would wait a second for a route.
       if (!membership.isAlive(node)) {
         continue;
       }

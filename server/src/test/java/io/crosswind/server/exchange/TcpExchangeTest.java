@@ -13,6 +13,7 @@ import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.TestConfigs;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,6 +113,61 @@ class TcpExchangeTest {
     Files.writeString(file, Files.readString(file).replaceFirst("127.0.0.1", "localhost"));
     startExchange(ConfigLoader.loadConfig(file), "n0");
     await().atMost(TIMEOUT).until(() -> peer.isReachable("n0"));
+  }
+
+  @Test
+  void refusesAProcessThatDoesNotAnswerAtTheAddressThatItClaims() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 2, "sources: []");
+    TcpExchange peer = startExchange(config, "n1");
+
+    startExchange(loadConfigWithListenHost("n0", "127.0.0.2"), "n0");
+    await()
+        .pollDelay(Duration.ofSeconds(1))
+        .during(Duration.ofSeconds(3))
+        .atMost(Duration.ofSeconds(10))
+        .until(() -> !peer.isReachable("n0"));
+
+    startExchange(config, "n0");
+    await().atMost(TIMEOUT).until(() -> peer.isReachable("n0"));
+  }
+
+  @Test
+  void disconnectsFromAProcessWhoseAddressHasMovedToAnother() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 2, "sources: []");
+    int port = config.getNode("n1").clusterPort();
+    var targetHost = new AtomicReference<String>("127.0.0.2");
+    try (var _ =
+        new LaneProxy(port, () -> new Socket(targetHost.get(), port), _ -> Duration.ZERO)) {
+      TcpExchange peer = startExchange(config, "n0");
+      TcpExchange oldProcess = startExchange(loadConfigWithListenHost("n1", "127.0.0.2"), "n1");
+      await().atMost(TIMEOUT).during(Duration.ofSeconds(1)).until(() -> peer.isReachable("n1"));
+
+      targetHost.set("127.0.0.3");
+      TcpExchange newProcess = startExchange(loadConfigWithListenHost("n1", "127.0.0.3"), "n1");
+      await()
+          .atMost(TIMEOUT)
+          .during(Duration.ofSeconds(2))
+          .until(() -> newProcess.isReachable("n0") && !oldProcess.isReachable("n0"));
+    }
+  }
+
+  private ClusterConfig loadConfigWithListenHost(String node, String listenHost)
+      throws IOException {
+    return ConfigLoader.loadConfig(
+        Files.writeString(
+            directory.resolve(listenHost + ".yaml"),
+            Files.readString(directory.resolve("crosswind.yaml"))
+                .replace("id: " + node, "id: %s, listen_host: %s".formatted(node, listenHost))));
+  }
+
+  @Test
+  void failsACallToANodeThatIsAlreadyUnreachableBeforeItsTimeout() throws IOException {
+    TcpExchange caller = startExchange(TestConfigs.createConfig(directory, 2, "sources: []"), "n0");
+
+    assertThat(caller.call("n1", new Request.Echo(new byte[3]), String.class, Duration.ofHours(1)))
+        .failsWithin(TIMEOUT)
+        .withThrowableOfType(ExecutionException.class)
+        .withMessageContaining("node n1 is unreachable");
   }
 
   @Test
