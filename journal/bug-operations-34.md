@@ -7,8 +7,9 @@
 **Cause.** The gateway described only the expressions of its own file.
 
 **Fix.** A node sends the declarations that it lacks with its request for the source's state, and the gateway keeps them for an
-hour. An expression that is added while the primary is down still waits for it.
+hour. While the primary is down, a replica describes them.
 
-**Test.** `MixedConfigurationTest.eachNodeAppliesTheExpressionsOfItsOwnFile`.
+**Test.** `MixedConfigurationTest.eachNodeAppliesTheExpressionsOfItsOwnFile`,
+`OpenClusterBugsTest.replicaServesAnExpressionThatIsAddedWhileThePrimaryIsDown`.
 
 **Cost.** Not measured; none is expected.

@@ -6,8 +6,9 @@
 
 **Cause.** Since the fix of K6 it waits for the changed source's import, which waited for a connection.
 
-**Fix.** With `max_connections` of 11 or more, statements leave one connection to imports and other system work. Below that, the
-wait remains.
+**Fix.** With `max_connections` of 11 or more, statements leave one connection to imports and other system work. Below that, a
+query waits 1 s for a connection. It then keeps the old definition if the control connection shows that the proof still holds
+(bug-operations-57.md).
 
 **Test.** `BusySourceTest`.
 

@@ -1,4 +1,4 @@
-# operations-57, operations-58, history-34: two remaining effects of proof checks (open)
+# operations-57, operations-58, history-34: two remaining effects of proof checks
 
 **Found by** an independent test of the catalog's fixes.
 
@@ -7,9 +7,12 @@ lock (operations-57; an independent check under faults found it as history-34). 
 
 **Cause.** Any change voids the proof, and PostgreSQL needs the lock to prove it again. The gateway reconnects only every 2 s.
 
-**Fix.** None was tried. The first needs a hash of only what the proof depends on. The second needs a connection attempt for each
-query, which would delay other regions during an outage.
+**Fix.** A check records a hash of what it depends on: the columns that its expressions name, their types and constraints, and the
+table's partitions and policies. A new definition with the same hash inherits the check, without a lock. DDL on those still needs one.
 
-**Test.** See bug-remainders.md.
+A gateway without a responsive session no longer answers from its last failure. It pings the server on a new connection, and if
+that answers, waits for a session or for a failed attempt that began after the query. A source that stays unreachable must keep its proof (bug-K6.md).
 
-**Cost.** None.
+**Test.** `IncompleteCatalogTest.lockedPartitionIsSkippedAfterUnrelatedDdl` and `returnedPartitionIsNotSkippedByADroppedConstraint`.
+
+**Cost.** While a source is silent, each query that skips it waits for one or two pings, of 200 ms plus the round trip.

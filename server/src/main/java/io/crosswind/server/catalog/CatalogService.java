@@ -10,6 +10,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -35,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,6 +96,12 @@ public final class CatalogService implements AutoCloseable {
   /** Asks a replica's gateway for the replica's schema. */
   public record ImportRequest(String server) {}
 
+  /** Asks a replica's gateway to check a declaration there. */
+  public record CheckRequest(String server, PartitionDeclaration declaration, SourceTable table) {}
+
+  /** {@code check} is null if the replica has another definition of the table. */
+  public record CheckResponse(@Nullable PartitionCheck check) {}
+
   public CatalogService(
       ClusterConfig config,
       Membership membership,
@@ -105,7 +113,13 @@ public final class CatalogService implements AutoCloseable {
     this.exchange = exchange;
     this.gateway = gateway;
     store = new StateStore(directory);
-    sourceProbe = new SourceProbe(membership, exchange, gateway);
+    sourceProbe =
+        new SourceProbe(
+            membership,
+            exchange,
+            gateway,
+            source ->
+                Optional.ofNullable(states.get(source)).map(SourceState::checks).orElse(List.of()));
     for (SourceConfig source : config.sources()) {
       store.loadState(source.name()).ifPresent(state -> states.put(source.name(), state));
     }
@@ -113,6 +127,7 @@ public final class CatalogService implements AutoCloseable {
     mergedSources = listKnownSources(states);
     exchange.registerHandler(Announcement.class, this::receiveAnnouncement);
     exchange.registerCallHandler(StateRequest.class, (_, request) -> serveState(request));
+    exchange.registerCallHandler(CheckRequest.class, (_, request) -> serveCheck(request));
     exchange.registerCallHandler(
         ImportRequest.class,
         (_, request) ->
@@ -303,7 +318,13 @@ public final class CatalogService implements AutoCloseable {
                 name,
                 gateway,
                 () -> config,
-                () -> importFromReplica(name),
+                () -> callReplicas(name, ImportRequest::new, SourceSchema.class),
+                (declaration, table) ->
+                    callReplicas(
+                            name,
+                            server -> new CheckRequest(server, declaration, table),
+                            CheckResponse.class)
+                        .map(CheckResponse::check),
                 state -> publishState(name, state));
         watchers.put(name, watcher);
         watcher.start(() -> collectStates(name));
@@ -499,7 +520,27 @@ public final class CatalogService implements AutoCloseable {
         state == null || state.version() == request.knownVersion() ? null : state);
   }
 
-  private Optional<SourceSchema> importFromReplica(String source) {
+  private CheckResponse serveCheck(CheckRequest request) {
+    return new CheckResponse(
+        gateway
+            .readSchema(
+                request.server(),
+                SourceWatcher.IMPORT_IDLE_SECONDS,
+                reader ->
+                    request
+                        .declaration()
+                        .checkAtSource(
+                            reader.inspectTable(request.table()), config.postgres().timeZone()),
+                shutdown)
+            .orElse(null));
+  }
+
+  /**
+   * Returns the first response of a replica's gateway. {@code requestFactory} takes the replica's
+   * name.
+   */
+  private <T extends Record> Optional<T> callReplicas(
+      String source, Function<String, Record> requestFactory, Class<T> responseType) {
     for (ServerConfig server : config.listServers()) {
       Optional<String> node = membership.findGateway(server.name());
       if (server.isReplica() && server.source().equals(source) && node.isPresent()) {
@@ -508,11 +549,11 @@ public final class CatalogService implements AutoCloseable {
               shutdown.await(
                   exchange.call(
                       node.get(),
-                      new ImportRequest(server.name()),
-                      SourceSchema.class,
+                      requestFactory.apply(server.name()),
+                      responseType,
                       CALL_TIMEOUT)));
         } catch (QueryException failure) {
-          LOGGER.debug("cannot import replica {}", server.name(), failure);
+          LOGGER.debug("cannot read the schema of replica {}", server.name(), failure);
         }
       }
     }

@@ -11,9 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param expressionTypes by logical column, with the source's type names
  * @param isProven whether the source's constraints imply the declared values
  * @param error why the declaration does not fit the table, or null if it does
+ * @param dependencyHash the check also holds for each definition of the table with this hash; 0 if
+ *     it is unknown
  */
 public record PartitionCheck(
     PartitionDeclaration declaration,
     Map<String, ValueType> expressionTypes,
     boolean isProven,
-    @Nullable QueryError error) {}
+    @Nullable QueryError error,
+    long dependencyHash) {}

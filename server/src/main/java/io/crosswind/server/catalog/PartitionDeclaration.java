@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +96,41 @@ public record PartitionDeclaration(
     return expressions.isEmpty() && valueExpression == null;
   }
 
+  /** Returns each identifier of the expressions, because it may name a column. */
+  List<String> listIdentifiers() {
+    return Stream.concat(expressions.values().stream(), Stream.ofNullable(valueExpression))
+        .flatMap(sql -> SqlLexer.tokenizeSql(sql).stream())
+        .filter(SqlToken::isIdentifier)
+        .map(SqlToken::value)
+        .toList();
+  }
+
+  /**
+   * Returns one of {@code earlierChecks} for this definition, if no DDL has affected it. Takes no
+   * lock.
+   */
+  Optional<PartitionCheck> renewCheck(
+      TableInspector inspector, List<PartitionCheck> earlierChecks) {
+    return earlierChecks.stream()
+        .filter(check ->
+            check.dependencyHash() != 0
+                && check
+                    .declaration()
+                    .equals(
+                        new PartitionDeclaration(
+                            table,
+                            check.declaration().definitionHash(),
+                            expressions,
+                            valueExpression,
+                            values))
+                && check.dependencyHash() == inspector.readDependencyHash(listIdentifiers())
+                && inspector.readDefinitionHash() == definitionHash)
+        .findFirst()
+        .map(check ->
+            new PartitionCheck(
+                this, check.expressionTypes(), check.isProven(), null, check.dependencyHash()));
+  }
+
   /** Reads no row. Returns empty if the table no longer has {@link #definitionHash}. */
   Optional<PartitionCheck> checkAtSource(TableInspector inspector, String timeZone) {
     Map<String, ValueType> types = new LinkedHashMap<>();
@@ -108,7 +144,9 @@ public record PartitionDeclaration(
       subject = "the declared values %s of %s".formatted(values, valueExpression);
       boolean isProven =
           valueExpression != null && inspector.hasProvenValues(valueExpression, values, timeZone);
-      check = new PartitionCheck(this, types, isProven, null);
+      check =
+          new PartitionCheck(
+              this, types, isProven, null, inspector.readDependencyHash(listIdentifiers()));
     } catch (QueryException failure) {
       String state = failure.getError().sqlState();
       if (!DECLARATION_ERROR_STATES.matcher(state).matches()) {
@@ -117,7 +155,7 @@ public record PartitionDeclaration(
       String message =
           "cannot apply %s to table \"%s\": %s"
               .formatted(subject, table.name(), failure.getMessage());
-      check = new PartitionCheck(this, Map.of(), false, QueryError.of(state, message));
+      check = new PartitionCheck(this, Map.of(), false, QueryError.of(state, message), 0);
     }
     return Optional.of(check).filter(_ -> inspector.readDefinitionHash() == definitionHash);
   }

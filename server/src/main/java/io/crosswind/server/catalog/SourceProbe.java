@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -29,8 +28,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,7 @@ public final class SourceProbe {
   private static final Duration PROOF_FAILOVER_TIMEOUT = Duration.ofSeconds(4);
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
-  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration IMPORT_CONNECTION_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
   /** Equal requests are sent at most this often, and the queries in between share the next. */
@@ -62,18 +62,23 @@ public final class SourceProbe {
   private final Membership membership;
   private final Exchange exchange;
   private final SourceGateway gateway;
-  private final Map<Request, Long> readStartNanos = new ConcurrentHashMap<>();
-  private final SharedReads<Request, List<Long>> hashReads;
+  private final Function<String, List<PartitionCheck>> checksBySource;
+  private final SharedReads<Request, Boolean> hashReads;
   private final Map<Request, CompletableFuture<Response>> unsentRequests =
       new ConcurrentHashMap<>();
   private final Cache<Request, Boolean> recentRequests =
       Caffeine.newBuilder().expireAfterWrite(SHARING_INTERVAL).executor(Runnable::run).build();
 
-  SourceProbe(Membership membership, Exchange exchange, SourceGateway gateway) {
+  SourceProbe(
+      Membership membership,
+      Exchange exchange,
+      SourceGateway gateway,
+      Function<String, List<PartitionCheck>> checksBySource) {
     this.membership = membership;
     this.exchange = exchange;
     this.gateway = gateway;
-    hashReads = new SharedReads<>(this::readHashes);
+    this.checksBySource = checksBySource;
+    hashReads = new SharedReads<>(this::detectChange);
     exchange.registerCallHandler(Request.class, (_, request) -> serveRequest(request));
   }
 
@@ -170,7 +175,7 @@ public final class SourceProbe {
     try {
       SourceIdentity.checkIdentity(
           config, request.source(), request.identity(), membership.getLocalNode());
-      List<Long> hashes = awaitHashes(request);
+      boolean hasChanged = new CancellationToken().await(hashReads.requestRead(request));
       SourceIdentity.checkIdentity(
           gateway.getConfig(), request.source(), request.identity(), membership.getLocalNode());
       boolean isLagging =
@@ -182,7 +187,7 @@ public final class SourceProbe {
                               > (double) config.limits().maxReplicaLagMs());
       return new Response(
           !isLagging,
-          hashes.equals(Lists.transform(request.tables(), TableVersion::definitionHash))
+          !hasChanged
               ? null
               : QueryError.of(
                       SqlState.SERIALIZATION_FAILURE,
@@ -200,34 +205,51 @@ public final class SourceProbe {
     }
   }
 
-  private List<Long> readHashes(Request request) {
-    readStartNanos.put(request, System.nanoTime());
+  /**
+   * Returns whether a query may go on with the old definition of a changed table: statements hold
+   * every connection that its import could use, and the change has left its proofs intact.
+   */
+  private boolean canDeferImport(Request request, TableVersion table) {
+    List<PartitionCheck> proofs =
+        checksBySource.apply(request.source()).stream()
+            .filter(check ->
+                check.isProven()
+                    && check.declaration().table().equals(table.name())
+                    && check.declaration().definitionHash() == table.definitionHash())
+            .toList();
+
+    return !proofs.isEmpty()
+        && !hasImportConnection(request.server())
+        && proofs.stream()
+            .allMatch(proof ->
+                proof.dependencyHash() != 0
+                    && proof.dependencyHash()
+                        == gateway.readDependencyHash(
+                            request.server(), table.name(), proof.declaration().listIdentifiers()));
+  }
+
+  private boolean hasImportConnection(String server) {
     try {
-      return gateway.readDefinitionHashes(request.server(), request.tables());
-    } finally {
-      readStartNanos.remove(request);
+      return new CancellationToken()
+          .runWithTimeout(
+              IMPORT_CONNECTION_TIMEOUT.toMillis(),
+              () -> QueryError.of(SqlState.QUERY_CANCELED, "no connection is free"),
+              token -> gateway.readSchema(server, 0, _ -> true, token));
+    } catch (QueryException _) {
+      return false;
     }
   }
 
-  /**
-   * A read of a silent server ends only with its socket's timeout, which queries must not await.
-   */
-  private List<Long> awaitHashes(Request request) {
-    CompletableFuture<List<Long>> hashes = hashReads.requestRead(request);
-    while (!hashes
-        .handle((_, _) -> true)
-        .completeOnTimeout(false, RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
-        .join()) {
-      long nowNanos = System.nanoTime();
-      if (nowNanos - readStartNanos.getOrDefault(request, nowNanos) > SILENCE_TIMEOUT.toNanos()
-          && gateway.listOwnedServers().stream()
-              .noneMatch(
-                  server -> server.server().equals(request.server()) && server.isReachable())) {
-        throw new QueryException(
-            SqlState.CONNECTION_FAILURE,
-            "server \"%s\" does not answer".formatted(request.server()));
-      }
+  /** Returns whether the query must be planned again. Throws if the server is unreachable. */
+  private boolean detectChange(Request request) {
+    List<Long> hashes = gateway.readDefinitionHashes(request.server(), request.tables());
+    try {
+      return IntStream.range(0, hashes.size())
+          .anyMatch(index ->
+              hashes.get(index) != request.tables().get(index).definitionHash()
+                  && !canDeferImport(request, request.tables().get(index)));
+    } catch (QueryException _) {
+      return true;
     }
-    return new CancellationToken().await(hashes);
   }
 }

@@ -17,6 +17,7 @@ import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.SourceGateway;
 import io.crosswind.server.source.SourceSchema;
+import io.crosswind.server.source.TableInspector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -47,12 +49,14 @@ final class SourceWatcher implements AutoCloseable {
   private static final double STATISTICS_IMPORTS_PER_SECOND = 1.0 / 30;
   private static final double MAX_STATISTICS_IMPORT_BURST = 4;
   private static final int MIN_REPORTED_FAILURE_COUNT = 4;
-  private static final double IMPORT_IDLE_SECONDS = 0.01;
+  static final double IMPORT_IDLE_SECONDS = 0.01;
 
   private final String source;
   private final SourceGateway gateway;
   private final Supplier<ClusterConfig> config;
   private final Supplier<Optional<SourceSchema>> replicaImporter;
+  private final BiFunction<PartitionDeclaration, SourceTable, Optional<PartitionCheck>>
+      replicaChecker;
   private final Consumer<SourceState> publisher;
   private final CancellationToken shutdown = new CancellationToken();
   private final CountDownLatch recovery = new CountDownLatch(1);
@@ -79,17 +83,22 @@ final class SourceWatcher implements AutoCloseable {
   private List<SampledStatistics> samples = List.of();
   private @Nullable SourceState published;
 
-  /** {@code replicaImporter} reads the schema from a replica while the primary is unreachable. */
+  /**
+   * {@code replicaImporter} and {@code replicaChecker} ask a replica while the primary is
+   * unreachable.
+   */
   SourceWatcher(
       String source,
       SourceGateway gateway,
       Supplier<ClusterConfig> config,
       Supplier<Optional<SourceSchema>> replicaImporter,
+      BiFunction<PartitionDeclaration, SourceTable, Optional<PartitionCheck>> replicaChecker,
       Consumer<SourceState> publisher) {
     this.source = source;
     this.gateway = gateway;
     this.config = config;
     this.replicaImporter = replicaImporter;
+    this.replicaChecker = replicaChecker;
     this.publisher = publisher;
   }
 
@@ -217,6 +226,9 @@ final class SourceWatcher implements AutoCloseable {
       if (triesReplicas) {
         replicaImporter.get().ifPresent(imported -> schema = imported);
       }
+      if (schema != null && !shutdown.isCancelled()) {
+        checkDeclarations(schema);
+      }
     }
   }
 
@@ -287,7 +299,7 @@ final class SourceWatcher implements AutoCloseable {
     }
     declarations.forEach((declaration, table) ->
         Optional.ofNullable(known.get(declaration))
-            .filter(check -> check.error() == null)
+            .filter(check -> check.error() == null || error != null)
             .or(() -> checkDeclaration(declaration, table, currentConfig.postgres().timeZone()))
             .ifPresentOrElse(
                 updated::add,
@@ -306,8 +318,16 @@ final class SourceWatcher implements AutoCloseable {
   /** A table that is locked or has changed again is checked by the next poll. */
   private Optional<PartitionCheck> checkDeclaration(
       PartitionDeclaration declaration, SourceTable table, String timeZone) {
+    if (error != null) {
+      return replicaChecker.apply(declaration, table);
+    }
     try {
-      return readSchema(reader -> declaration.checkAtSource(reader.inspectTable(table), timeZone));
+      return readSchema(reader -> {
+        TableInspector inspector = reader.inspectTable(table);
+        return declaration
+            .renewCheck(inspector, checks)
+            .or(() -> declaration.checkAtSource(inspector, timeZone));
+      });
     } catch (QueryException failure) {
       LOGGER.debug("cannot check {} at source {}", declaration, source, failure);
       return Optional.empty();

@@ -22,7 +22,7 @@ record Transport(InputStream input, OutputStream output, Closeable socket, boole
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final int KEEPALIVE_IDLE_SECONDS = 30;
   private static final int KEEPALIVE_INTERVAL_SECONDS = 3;
-  private static final byte[] SSL_REQUEST = {0, 0, 0, 8, 4, (byte) 0xd2, 0x16, 0x2f};
+  static final byte[] SSL_REQUEST = {0, 0, 0, 8, 4, (byte) 0xd2, 0x16, 0x2f};
 
   /** Connects. Reads over TCP time out until {@link #setReadTimeout} says otherwise. */
   static Transport open(Endpoint endpoint) throws IOException {

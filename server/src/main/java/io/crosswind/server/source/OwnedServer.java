@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,9 @@ final class OwnedServer implements AutoCloseable {
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(2);
   private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(100);
   private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(2);
+  private static final Duration MIN_PING_TIMEOUT = Duration.ofMillis(200);
+  private static final Duration SESSION_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final int POLLS_PER_PING = 150;
   private static final Duration LASTING_OUTAGE = Duration.ofSeconds(10);
   private static final double MAX_LAG_INTERVAL_SECONDS = 1;
 
@@ -67,6 +71,10 @@ final class OwnedServer implements AutoCloseable {
 
   private volatile boolean isAttemptRequested;
   private volatile boolean isOutageLasting;
+
+  /** Whether the server itself has refused the last attempt, and no later one has started. */
+  private volatile boolean wasAttemptRejected;
+
   private volatile long sessionStartNanos = System.nanoTime();
   private volatile double lastRoundTripSeconds = 0.2;
   private volatile String outageCause = "";
@@ -217,6 +225,35 @@ final class OwnedServer implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns a responsive session. It throws only for a ping or a connection attempt that began
+   * after this call, never for an earlier failure.
+   *
+   * @param ping tests the server, with a timeout for each round trip
+   */
+  ServerSession awaitResponsiveSession(Predicate<Duration> ping) {
+    CompletableFuture<ServerSession> attempt = requireNonNull(nextAttempt.get());
+
+    for (int pollCount = 0; ; pollCount++) {
+      Optional<ServerSession> current = findSession().filter(ServerSession::isResponsive);
+      if (current.isPresent()) {
+        return current.get();
+      }
+
+      shutdown.throwIfCancelled();
+      if (attempt.isCompletedExceptionally()
+          || (pollCount % POLLS_PER_PING == 0
+              && !wasAttemptRejected
+              && !ping.test(MIN_PING_TIMEOUT.plusMillis((long) (lastRoundTripSeconds * 1e3))))) {
+        throw new QueryException(SourceErrors.createUnreachableError("the server does not answer"));
+      }
+      attempt =
+          attempt.state() == Future.State.SUCCESS ? requireNonNull(nextAttempt.get()) : attempt;
+      isAttemptRequested = true;
+      Uninterruptibles.sleepUninterruptibly(SESSION_POLL_INTERVAL);
+    }
+  }
+
   Optional<ServerSession> findSession() {
     CompletableFuture<ServerSession> current = session;
     return current.state() == Future.State.SUCCESS
@@ -264,6 +301,7 @@ final class OwnedServer implements AutoCloseable {
     long outageStartNanos = System.nanoTime();
     while (!shutdown.isCancelled()) {
       isAttemptRequested = false;
+      wasAttemptRejected = false;
       CompletableFuture<ServerSession> attempt = nextAttempt.getAndSet(new CompletableFuture<>());
       try (ServerSession opened = connector.get();
           var _ = shutdown.onCancel(opened::close)) {
@@ -284,6 +322,7 @@ final class OwnedServer implements AutoCloseable {
         isOutageLasting =
             error.sqlState().matches("(28|3D).*")
                 || System.nanoTime() - outageStartNanos > LASTING_OUTAGE.toNanos();
+        wasAttemptRejected = !error.sqlState().startsWith("08");
         attempt.completeExceptionally(failure);
         awaitNextAttempt(delay);
         delay = Collections.min(List.of(delay.multipliedBy(2), MAX_RECONNECT_DELAY));

@@ -106,6 +106,9 @@ public interface ServerSession extends AutoCloseable {
   /** Returns each table's current definition hash, or 0 if it is missing. Needs no slot. */
   List<Long> readDefinitionHashes(List<TableVersion> tables);
 
+  /** See {@link TableInspector#readDependencyHash}. */
+  long readDependencyHash(TableName table, List<String> columnNames);
+
   /** Returns the time since the server last answered. */
   long getSilenceNanos();
 

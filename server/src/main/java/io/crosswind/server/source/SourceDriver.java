@@ -3,6 +3,7 @@ package io.crosswind.server.source;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.config.ServerConfig;
+import java.time.Duration;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -23,6 +24,12 @@ public interface SourceDriver {
    */
   ServerSession openSession(
       ServerConfig server, SecurityConfig security, Ownership ownership, SpoolFactory spoolFactory);
+
+  /**
+   * Returns whether the server answers on a new connection, with {@code timeout} for each round
+   * trip.
+   */
+  boolean pingServer(ServerConfig server, Duration timeout);
 
   /** Runs {@code action} on one new connection, without disturbing the server's gateway. */
   <T> T inspectServer(

@@ -3,6 +3,7 @@ package io.crosswind.server.source;
 import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.cluster.Membership;
@@ -19,8 +20,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,6 +32,7 @@ import java.util.stream.IntStream;
 /** Keeps a session with each server whose gateway is this node, and runs all work for them. */
 public final class SourceGateway implements AutoCloseable {
   private static final Duration LOG_POSITION_TIMEOUT = Duration.ofSeconds(2);
+  private static final long SILENCE_CHECK_MILLIS = 100;
 
   private final Membership membership;
   private final Exchange exchange;
@@ -81,20 +86,42 @@ public final class SourceGateway implements AutoCloseable {
 
   /**
    * Returns each table's current definition hash, or 0 if it is missing, in one round trip and
-   * without a slot. Fails at once if the server is unreachable or late in answering.
+   * without a slot. Fails if the server is unreachable after this call.
    */
   public List<Long> readDefinitionHashes(String serverName, List<TableVersion> tables) {
     OwnedServer server = getServer(serverName);
     return nameSourceInErrors(
         server,
         () -> {
-          ServerSession session = server.awaitSession(new CancellationToken());
-          if (!session.isResponsive()) {
-            throw new QueryException(
-                SourceErrors.createUnreachableError("the server does not answer"));
+          Predicate<Duration> ping = timeout -> driver.pingServer(server.getConfig(), timeout);
+          ServerSession session = server.awaitResponsiveSession(ping);
+          for (int sessionCount = 1; ; sessionCount++) {
+            ServerSession reader = session;
+            CompletableFuture<List<Long>> hashes =
+                CompletableFuture.supplyAsync(
+                    () -> reader.readDefinitionHashes(tables), Thread::startVirtualThread);
+
+            // A read of a silent server ends only with its socket's timeout.
+            while (!hashes
+                .handle((_, _) -> true)
+                .completeOnTimeout(false, SILENCE_CHECK_MILLIS, TimeUnit.MILLISECONDS)
+                .join()) {
+              server.awaitResponsiveSession(ping);
+            }
+            if (hashes.isCompletedExceptionally() && sessionCount == 1) {
+              session = server.awaitResponsiveSession(ping);
+            } else {
+              return new CancellationToken().await(hashes);
+            }
           }
-          return session.readDefinitionHashes(tables);
         });
+  }
+
+  /** See {@link TableInspector#readDependencyHash}. It needs no slot. */
+  public long readDependencyHash(String serverName, TableName table, List<String> columnNames) {
+    return getServer(serverName)
+        .awaitSession(new CancellationToken())
+        .readDependencyHash(table, columnNames);
   }
 
   /**

@@ -11,6 +11,12 @@ public interface TableInspector {
   long readDefinitionHash();
 
   /**
+   * Like {@link #readDefinitionHash}, but without the columns other than {@code columnNames}, their
+   * constraints, and indexes.
+   */
+  long readDependencyHash(List<String> columnNames);
+
+  /**
    * Returns the type of {@code expression}. Throws unless it depends on its row alone: it must have
    * no subquery, no aggregate, and no function that is volatile, user-defined or reads the clock.
    */

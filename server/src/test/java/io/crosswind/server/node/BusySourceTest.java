@@ -1,5 +1,8 @@
 package io.crosswind.server.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.crosswind.server.postgres.TestPostgres;
 import java.sql.Connection;
 import java.util.ArrayList;
@@ -32,6 +35,51 @@ class BusySourceTest {
         for (Connection connection : connections) {
           connection.abort(Runnable::run);
         }
+      }
+    }
+  }
+
+  @Test
+  void partitionIsSkippedAfterDdlWhileLongStatementsHoldEveryConnection() throws Exception {
+    String table =
+        "  - {name: parcels, partition_column: region, partitions: [{source: crm, values: [crm]}, {source: sales, values: [sales]}]}\n";
+    String sql = "SELECT count(*) FROM parcels WHERE region = 'crm'";
+
+    try (TestCluster cluster =
+            TestCluster.startWithConfig(text ->
+                text.replace("/sales'", "/sales', max_connections: 2")
+                    .replace("views:", table + "views:"));
+        Connection lookup = cluster.connect(0, "root", "options=-c statement_timeout=30s")) {
+      for (String source : List.of("crm", "sales")) {
+        cluster
+            .getSource()
+            .executeScript(
+                source,
+                "CREATE TABLE parcels (region text NOT NULL CONSTRAINT own CHECK (region = '%1$s')); INSERT INTO parcels VALUES ('%1$s')"
+                    .formatted(source));
+      }
+      TestPostgres.waitUntil(() -> cluster.runQuery(0, sql).equals("1"));
+      Connection report = cluster.connect(0, "reporter");
+      Thread.startVirtualThread(
+          new FutureTask<>(() -> TestCluster.queryRows(report, "TABLE sales.slow_rows")));
+
+      try {
+        TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 1);
+        cluster
+            .getSource()
+            .executeScript("sales", "ALTER TABLE parcels ADD note text CHECK (note <> '')");
+        assertThat(TestCluster.queryRows(lookup, sql)).containsExactly("1");
+
+        cluster
+            .getSource()
+            .executeScript(
+                "sales",
+                "ALTER TABLE parcels DROP CONSTRAINT own; INSERT INTO parcels VALUES ('crm')");
+        lookup.createStatement().execute("SET statement_timeout = '3s'");
+        assertThatThrownBy(() -> TestCluster.queryRows(lookup, sql))
+            .hasMessageContaining("statement timeout");
+      } finally {
+        report.abort(Runnable::run);
       }
     }
   }

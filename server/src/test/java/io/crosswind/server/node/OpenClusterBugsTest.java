@@ -74,9 +74,6 @@ class OpenClusterBugsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the primary describes the expressions of a mapping",
-      withExceptions = AssertionError.class)
   void replicaServesAnExpressionThatIsAddedWhileThePrimaryIsDown() throws IOException {
     try (TestCluster cluster = TestCluster.startUnshared(1);
         var standby = new TestStandby(cluster.getSource(), "")) {

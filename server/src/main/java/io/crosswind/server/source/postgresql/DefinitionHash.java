@@ -1,5 +1,10 @@
 package io.crosswind.server.source.postgresql;
 
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.postgres.ArrayLiterals;
+import io.crosswind.server.postgres.Command;
+import java.util.List;
+
 /**
  * The hash of everything that a plan assumes about a table. It is equal on a primary and its
  * replicas, and reads only catalog rows, so it takes no lock on the table.
@@ -94,7 +99,32 @@ final class DefinitionHash {
    */
   static final String STORED_TABLE_SQL = formatHash("NULL");
 
+  /**
+   * {@link #SQL} over catalogs that lack the table's indexes, its columns outside {@code $3} and
+   * the constraints on only those.
+   */
+  private static final String DEPENDENCY_SQL =
+      """
+      SELECT coalesce((SELECT (
+          WITH pg_attribute AS NOT MATERIALIZED (
+            SELECT * FROM pg_catalog.pg_attribute WHERE attrelid <> c.oid OR attname = ANY ($3::name[])
+          ), pg_constraint AS NOT MATERIALIZED (
+            SELECT * FROM pg_catalog.pg_constraint WHERE contype <> 'p' AND (conkey IS NULL OR 0 = ANY (conkey)
+              OR conkey && ARRAY(SELECT attnum FROM pg_catalog.pg_attribute
+                WHERE attrelid = conrelid AND attname = ANY ($3::name[])))
+          ), pg_index AS NOT MATERIALIZED (SELECT * FROM pg_catalog.pg_index WHERE false)
+          SELECT %s)
+        FROM pg_class c WHERE c.relname = $2 AND c.relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = $1)), 0)\
+      """
+          .formatted(SQL);
+
   private DefinitionHash() {}
+
+  static Command createDependencyCommand(TableName table, List<String> columnNames) {
+    return Command.of(
+            DEPENDENCY_SQL, table.schema(), table.name(), ArrayLiterals.encodeStrings(columnNames))
+        .withCaching();
+  }
 
   private static String formatHash(String membersSql) {
     return """

@@ -5,9 +5,11 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.postgres.ServerPing;
 import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.ServerSession;
 import io.crosswind.server.source.SourceDriver;
+import java.time.Duration;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,11 @@ public final class PostgresDriver implements SourceDriver {
         new Connector(server, security, environment),
         new Fence(server.name(), ownership),
         spoolFactory);
+  }
+
+  @Override
+  public boolean pingServer(ServerConfig server, Duration timeout) {
+    return ServerPing.pingServer(server.url().host(), server.url().port(), timeout);
   }
 
   @Override

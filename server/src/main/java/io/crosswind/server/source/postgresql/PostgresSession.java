@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /** Assembles the connections of a {@link ServerSession} and keeps them alive. */
@@ -270,6 +271,17 @@ final class PostgresSession implements ServerSession {
             .toList(),
         sessionToken);
     return hashes;
+  }
+
+  @Override
+  public long readDependencyHash(TableName table, List<String> columnNames) {
+    var hash = new AtomicLong();
+    executeOnControl(
+        List.of(
+            DefinitionHash.createDependencyCommand(table, columnNames)
+                .withResultListener(result -> hash.set(result.getFirstRow().getLong(0)))),
+        sessionToken);
+    return hash.get();
   }
 
   @Override

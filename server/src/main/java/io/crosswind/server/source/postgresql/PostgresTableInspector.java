@@ -86,6 +86,13 @@ record PostgresTableInspector(
   }
 
   @Override
+  public long readDependencyHash(List<String> columnNames) {
+    return executeCommands(DefinitionHash.createDependencyCommand(table, columnNames))
+        .getFirstRow()
+        .getLong(0);
+  }
+
+  @Override
   public ValueType describeExpression(String expression) {
     checkRowExpression(expression);
     String select = "SELECT %s FROM %s".formatted(expression, SqlText.quoteTableName(table));
