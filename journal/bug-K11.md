@@ -6,9 +6,10 @@
 
 **Cause.** The offset was sampled every six days.
 
-**Fix.** It is sampled daily. PostgreSQL exposes neither its transitions nor its data's release, so two changes within one day
-would still be missed.
+**Fix.** Daily samples still missed two changes within one day. PostgreSQL exposes no transitions, but converts a local time by
+the first one in the 24 hours before. An offset of any duration therefore shows in at least 8 hours of local times, which the
+digest now samples. Only a third change within those hours can hide; PostgreSQL itself converts such a zone wrongly.
 
-**Test.** `SchemaImportTest.timeZoneDigestCoversChangesThatCancelWithinTwoDays`.
+**Test.** `SchemaImportTest.timeZoneDigestCoversChangesThatCancelWithinTwoDays`, and `...WithinOneDay`, whose changes last a second.
 
-**Cost.** Six times as many samples in each digest.
+**Cost.** Three samples a day instead of one in six days, for each zone and server every ten minutes.

@@ -270,6 +270,24 @@ class SchemaImportTest {
   }
 
   @Test
+  void timeZoneDigestCoversChangesThatCancelWithinOneDay() {
+    try (PostgresConnection connection = server.openConnection("a")) {
+      for (String names : List.of("AAA-14BBB", "AAA11BBB")) {
+        assertThat(List.of("J10/2,J10/3:00:01", "J10/2,J10/3:00:02", "J11/2,J11/3:00:01"))
+            .map(rule -> {
+              connection.executeScript("SET TimeZone = '%s,%s'".formatted(names, rule));
+              return connection
+                  .executePipeline(List.of(TimeZoneDigest.createCommand()))
+                  .getFirst()
+                  .getFirstRow()
+                  .getString(0);
+            })
+            .doesNotHaveDuplicates();
+      }
+    }
+  }
+
+  @Test
   void mappedColumnUsesTheOperatorsOfItsExtensionType() throws IOException {
     server.executeScript(
         "b", "CREATE EXTENSION citext; CREATE TABLE cases AS SELECT 'OPEN'::citext AS status");
