@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.yaml.snakeyaml.DumperOptions.FlowStyle;
+import org.yaml.snakeyaml.DumperOptions.ScalarStyle;
 import org.yaml.snakeyaml.nodes.CollectionNode;
 import org.yaml.snakeyaml.nodes.MappingNode;
 import org.yaml.snakeyaml.nodes.Node;
@@ -41,15 +42,38 @@ public record ConfigFile(Path path, String text, YamlValue root) {
 
   /**
    * Throws {@link ConfigException} if this file does not end with the end marker, and lacks
-   * something with which {@code applied} ends.
+   * something with which {@code applied} ends, or ends within a new line.
    */
   void checkEnding(ConfigFile applied) {
-    if (!text.stripTrailing().endsWith(END_MARKER)
-        && mayBeTruncated(root.getNode(), applied.root.getNode())) {
+    if (text.stripTrailing().endsWith(END_MARKER)) {
+      return;
+    }
+    String lastLine = text.substring(text.lastIndexOf('\n') + 1);
+    if (!lastLine.isEmpty()
+        && !applied.text.endsWith("\n" + lastLine)
+        && !endsWithDelimiter(root.getNode())) {
+      throw new ConfigException(
+          "%s: the file may be incomplete, because its last line is new and has no line break; if that is intended, add one"
+              .formatted(path));
+    }
+    if (mayBeTruncated(root.getNode(), applied.root.getNode())) {
       throw new ConfigException(
           "%s: the file may be incomplete, because it lacks the end of the applied file; if that is intended, add the first line \"%s\" and the last line \"%s\""
               .formatted(path, BEGIN_MARKER, END_MARKER));
     }
+  }
+
+  /** Returns whether the last value in {@code node} ends with a bracket, a brace or a quote. */
+  private static boolean endsWithDelimiter(Node node) {
+    return switch (node) {
+      case CollectionNode<?> collection when collection.getFlowStyle() == FlowStyle.FLOW -> true;
+      case MappingNode mapping -> endsWithDelimiter(mapping.getValue().getLast().getValueNode());
+      case SequenceNode sequence -> endsWithDelimiter(sequence.getValue().getLast());
+      case ScalarNode scalar ->
+          scalar.getScalarStyle() == ScalarStyle.SINGLE_QUOTED
+              || scalar.getScalarStyle() == ScalarStyle.DOUBLE_QUOTED;
+      default -> false;
+    };
   }
 
   /** {@code node} extends to the end of this file, and {@code applied} is its earlier version. */

@@ -55,6 +55,20 @@ class ConfigReloaderTest {
   }
 
   @Test
+  void appliesNoAppendedEntryThatIsTruncatedWithinALine() throws IOException {
+    String entry = "- name: us_orders\n  sql: |\n    SELECT id FROM orders\n    WHERE id < 100\n";
+    var reloader = new ConfigReloader(file, "a");
+
+    for (int length = 1; length < entry.length(); length++) {
+      String prefix = entry.substring(0, length);
+      if (!prefix.endsWith("\n")) {
+        assertThat(reloadText(reloader, TEXT + prefix)).as(prefix).isEmpty();
+      }
+    }
+    assertThat(reloadText(reloader, TEXT + "- {name: v, sql: SELECT 1}")).isPresent();
+  }
+
+  @Test
   void loadsNoPrefixOfAFileWithMarkers() throws IOException {
     String text = MARKED_TEXT.formatted(TEXT).strip();
     for (int length = 0; length < text.length(); length++) {

@@ -13,7 +13,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class UnmarkedConfigTest {
   @Test
   @ExpectedToFail(
-      value = "without the BEGIN and END lines, a prefix is a valid file",
+      value =
+          "without the BEGIN and END lines, a prefix that ends with a line break is a valid file",
       withExceptions = AssertionError.class)
   void appliesNoTruncatedViewThatWasAppended(@TempDir Path directory) throws IOException {
     TestConfigs.createConfig(directory, 1, "sources: []\n");
