@@ -149,6 +149,24 @@ class StageGraphTest {
   }
 
   @Test
+  void moveToTheServerOfAFailedHedgeReusesNothingFromItsSnapshot() {
+    var replica = new Site.Server("crm", "replica", "us", 0);
+    Stage hedgedKeys = createStage(replica, "keys");
+    Stage hedgedNames = createStage(replica, "names", hedgedKeys);
+    adoptPlan(keys, createStage(CRM, "names", keys));
+    graph.addHedge(
+        new Plan(List.of(hedgedKeys, hedgedNames), createInput(hedgedNames)), PREDICTION);
+    finishStage(3);
+    assertThat(graph.tryIgnoreFailure(graph.getStage(4))).isTrue();
+    graph.removeHedge();
+
+    assertThat(adoptPlan(hedgedKeys, hedgedNames).listServers())
+        .extracting(Site::generation)
+        .containsExactly(1);
+    assertThat(graph.listPlanStageNumbers()).containsExactly(5, 6);
+  }
+
+  @Test
   void failureIsIgnoredOnlyOnceItsConsumersHaveFinished() {
     adoptPlan(keys, lookup, join);
     assertThat(graph.tryIgnoreFailure(graph.getStage(2))).isFalse();
