@@ -8,6 +8,7 @@ import static io.crosswind.server.source.TestGateway.queryValue;
 import static io.crosswind.server.source.TestGateway.startTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -137,6 +138,27 @@ class SourceConnectionTest {
                     "SELECT (1000 * extract(epoch FROM max(backend_start) - min(backend_start)))::int FROM pg_stat_activity WHERE application_name LIKE '% 2 control'"))
             .isGreaterThanOrEqualTo(800);
       }
+    }
+  }
+
+  @Test
+  void snapshotHoldsNoLockOnACatalog() throws IOException {
+    try (var gateway =
+            new TestGateway(TestGateway.createConfig(directory, server.getPort(), 4), 1);
+        SnapshotLease lease = gateway.openSnapshot()) {
+      // At the second batch, the exporter's connection checks the table.
+      queryValue(
+          lease,
+          "SELECT repeat('x', 100) FROM public.t, generate_series(1, 100000)",
+          gateway.readVersion("t"));
+
+      await()
+          .atMost(Duration.ofSeconds(10))
+          .until(() ->
+              server.queryLong(
+                      "SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE usename = 'reader' AND locktype = 'relation'")
+                  == 0);
+      assertThat(queryValue(lease, "TABLE public.t")).isEqualTo("1");
     }
   }
 

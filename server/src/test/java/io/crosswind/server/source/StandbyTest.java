@@ -7,6 +7,7 @@ import static io.crosswind.server.source.TestGateway.getError;
 import static io.crosswind.server.source.TestGateway.queryValue;
 import static io.crosswind.server.source.TestGateway.startTask;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -15,6 +16,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryError.Kind;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.server.IntermittentFailure;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.TestConfigs;
@@ -350,6 +352,77 @@ class StandbyTest {
       replica.executeSql("SELECT pg_wal_replay_resume()");
       waitUntil(() -> Double.isFinite(getLagSeconds()));
     }
+  }
+
+  @Test
+  void transactionsLeaveAWorkerIfTheServerRefusesConnections() throws IOException {
+    gateway.close();
+    standby.replicateScript(
+        "CREATE ROLE limited LOGIN CONNECTION LIMIT 6 IN ROLE pg_read_all_data");
+    gateway = new TestGateway(createRoleConfig("limited", standby), 2);
+    List<SnapshotLease> leases = Stream.generate(gateway::openSnapshot).limit(8).toList();
+    try {
+      var counts =
+          leases.stream().map(lease -> startTask(() -> queryValue(lease, COUNT_SQL))).toList();
+
+      assertThat(
+              CompletableFuture.allOf(counts.toArray(CompletableFuture[]::new))
+                  .handle((_, _) -> true))
+          .succeedsWithin(Duration.ofSeconds(25));
+      for (var count : counts) {
+        if (count.isCompletedExceptionally()) {
+          assertThat(QueryError.fromThrowable(count.exceptionNow()).kind())
+              .isEqualTo(QueryError.Kind.TRANSIENT);
+        } else {
+          assertThat(count).isCompletedWithValue("10000");
+        }
+      }
+      try (SnapshotLease single = gateway.gateway.openSnapshot("s", true)) {
+        assertThat(queryValue(single, COUNT_SQL)).isEqualTo("10000");
+      }
+    } finally {
+      leases.forEach(SnapshotLease::close);
+    }
+  }
+
+  @Test
+  void restartedStandbyOfAnIdlePrimaryIsRead(@TempDir Path serverDirectory) throws IOException {
+    assertRestartedStandbyIsRead(serverDirectory, "pg_read_all_stats");
+  }
+
+  @Test
+  @IntermittentFailure(
+      "only the receiver's details tell this standby from a diverged one, unless the primary happens to write")
+  void restartedStandbyOfAnIdlePrimaryIsReadByAnUnprivilegedRole(@TempDir Path serverDirectory)
+      throws IOException {
+    assertRestartedStandbyIsRead(serverDirectory, "pg_read_all_data");
+  }
+
+  private void assertRestartedStandbyIsRead(Path serverDirectory, String group) throws IOException {
+    gateway.close();
+    try (var source = new TestPostgres(serverDirectory);
+        var restarted = new TestStandby(source, "")) {
+      source.executeScript("postgres", "CREATE ROLE observer LOGIN IN ROLE " + group);
+      source.executeScript("postgres", "CHECKPOINT");
+      long offset = source.queryLong("SELECT pg_current_wal_flush_lsn() - '0/0'");
+      waitUntil(() -> restarted.queryLong("SELECT pg_last_wal_replay_lsn() - '0/0'") >= offset);
+      restarted.restartServer();
+      waitUntil(
+          () -> restarted.queryLong("SELECT count(latest_end_lsn) FROM pg_stat_wal_receiver") == 1);
+      gateway = new TestGateway(createRoleConfig("observer", restarted), 2);
+
+      try (SnapshotLease lease = gateway.openSnapshot()) {
+        assertThatCode(() -> queryValue(lease, "SELECT 1")).doesNotThrowAnyException();
+      }
+    }
+  }
+
+  private ClusterConfig createRoleConfig(String role, TestStandby server) throws IOException {
+    return TestConfigs.createConfig(
+        directory,
+        1,
+        "sources: [{name: s, region: r0, url: 'postgresql://%s@127.0.0.1:%d/postgres'}]\n"
+            .formatted(role, server.getPort()));
   }
 
   private ClusterConfig createReplicaConfig(int primaryPort, TestStandby replica)

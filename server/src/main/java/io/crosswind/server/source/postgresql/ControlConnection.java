@@ -45,21 +45,30 @@ final class ControlConnection {
     Thread.startVirtualThread(this::receiveResults);
   }
 
-  /** Runs {@code command} in the open transaction, or else in one of its own. */
+  /**
+   * Runs {@code command} in a subtransaction of the open transaction, or else in one of its own.
+   */
   CompletableFuture<CommandResult> submitCommand(Command command) {
     return submitCommands(List.of(command));
   }
 
   /** Like {@link #submitCommand}, with no other command in between. Returns the last result. */
   synchronized CompletableFuture<CommandResult> submitCommands(List<Command> commands) {
-    List<Command> pipeline = new ArrayList<>(commands);
-    if (isInTransaction) {
-      // A transaction otherwise keeps its first view of pg_stat_activity.
-      pipeline.addFirst(Command.of("SELECT pg_stat_clear_snapshot()").withCaching());
-    } else {
+    if (!isInTransaction) {
       transactionCount++;
+      return sendCommands(commands.toArray(Command[]::new)).thenApply(List::getLast);
     }
-    return sendCommands(pipeline.toArray(Command[]::new)).thenApply(List::getLast);
+    // The transaction would otherwise keep its locks on catalogs, and its first view of
+    // pg_stat_activity.
+    List<Command> pipeline = new ArrayList<>();
+    pipeline.add(Command.of("SAVEPOINT request").withCaching());
+    pipeline.add(Command.of("SELECT pg_stat_clear_snapshot()").withCaching());
+    pipeline.addAll(commands);
+    int resultIndex = pipeline.size() - 1;
+    pipeline.add(Command.of("ROLLBACK TO request").withCaching());
+    pipeline.add(Command.of("RELEASE request").withCaching());
+    return sendCommands(pipeline.toArray(Command[]::new))
+        .thenApply(results -> results.get(resultIndex));
   }
 
   /** Runs {@code command} in the open transaction, and begins one if there is none. */

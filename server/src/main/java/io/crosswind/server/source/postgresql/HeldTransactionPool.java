@@ -22,11 +22,13 @@ import java.util.concurrent.CompletableFuture;
  */
 final class HeldTransactionPool {
   private static final Duration RESERVE_DELAY = Duration.ofSeconds(1);
+  private static final Duration REVOCATION_DELAY = Duration.ofSeconds(2);
   private static final Duration ACQUISITION_TIMEOUT = Duration.ofSeconds(30);
 
   private final PostgresSession session;
-  private final int regularCount;
-  private final int maxCount;
+  private final int maxWorkerCount;
+  private int regularCount;
+  private int maxCount;
 
   /** Has one occurrence for each reference to a transaction. */
   private final Multiset<HeldTransaction> references = LinkedHashMultiset.create();
@@ -39,23 +41,44 @@ final class HeldTransactionPool {
 
   HeldTransactionPool(PostgresSession session, int workerCount) {
     this.session = session;
+    maxWorkerCount = workerCount;
+    updateLimits(workerCount);
+  }
+
+  /**
+   * Follows the number of workers that the server grants. Transactions that exceed it and have
+   * stalled may be deadlocked, so the newest ones lose their snapshots.
+   */
+  synchronized void updateLimits(int availableWorkerCount) {
+    int workerCount = Math.min(maxWorkerCount, Math.max(2, availableWorkerCount));
+    int previousMaxCount = maxCount;
     regularCount = workerCount / 2;
     maxCount = workerCount - Math.max(1, workerCount / 8);
+    if (maxCount > previousMaxCount) {
+      addTransactions(0);
+    }
+    if (references.elementSet().size() > maxCount
+        && System.nanoTime() - changeNanos > REVOCATION_DELAY.toNanos()) {
+      for (HeldTransaction transaction : references.elementSet().stream().skip(maxCount).toList()) {
+        references.setCount(transaction, 1);
+        releaseTransaction(transaction);
+      }
+    }
   }
 
   /** Returns a new transaction, unless too many are held. */
-  Optional<HeldTransaction> tryAcquireTransaction() {
+  synchronized Optional<HeldTransaction> tryAcquireTransaction() {
     return tryCreateTransaction(regularCount);
   }
 
   /** Like {@link #tryAcquireTransaction}, but leaves half to the queries that must have one. */
-  Optional<HeldTransaction> tryAcquireSpareTransaction() {
+  synchronized Optional<HeldTransaction> tryAcquireSpareTransaction() {
     return tryCreateTransaction(regularCount / 2);
   }
 
   /** Waits for a transaction whose snapshot is taken after {@code notBeforeNanos}. */
   HeldTransaction acquireTransaction(long notBeforeNanos, CancellationToken cancellation) {
-    if (maxCount == 0) {
+    if (maxWorkerCount < 2) {
       throw createLimitError("that needs max_connections of at least 3");
     }
     long startNanos = System.nanoTime();
@@ -75,7 +98,7 @@ final class HeldTransactionPool {
       }
       if (waitNanos >= ACQUISITION_TIMEOUT.toNanos()) {
         throw createLimitError(
-            "all %d were in use for %d s".formatted(maxCount, ACQUISITION_TIMEOUT.toSeconds()));
+            "all were in use for %d s".formatted(ACQUISITION_TIMEOUT.toSeconds()));
       }
       Duration timeout =
           (canUseReserve ? ACQUISITION_TIMEOUT : RESERVE_DELAY).minusNanos(waitNanos);
@@ -91,7 +114,7 @@ final class HeldTransactionPool {
 
   /** Returns how long all transactions have been held without any of them ending. */
   synchronized double getStallSeconds() {
-    return maxCount > 0 && transactionCount == maxCount
+    return maxCount > 0 && transactionCount >= maxCount
         ? (double) (System.nanoTime() - changeNanos) / 1e9
         : 0;
   }

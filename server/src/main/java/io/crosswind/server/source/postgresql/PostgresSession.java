@@ -71,9 +71,9 @@ final class PostgresSession implements ServerSession {
           .formatted(CollationVersions.LIBC_SQL, CollationVersions.ICU_SQL);
 
   /**
-   * The status is null without {@code pg_read_all_stats}. A receiver that cannot stream stays
-   * behind the replay. A log that ends at a page boundary ends in an incomplete record, which
-   * cannot be replayed yet.
+   * The status and the sender's position are null without {@code pg_read_all_stats}. A receiver
+   * stays behind the replay if it cannot stream, and after a restart until the primary writes. A
+   * log that ends at a page boundary ends in an incomplete record, which cannot be replayed yet.
    */
   private static final String RECOVERY_PROGRESS_SQL =
       """
@@ -82,7 +82,8 @@ final class PostgresSession implements ServerSession {
           THEN replayed ELSE received END
         FROM pg_stat_wal_receiver, (SELECT pg_last_wal_replay_lsn() - '0/0' AS replayed,
           pg_last_wal_receive_lsn() - '0/0' AS received) AS offsets
-        WHERE coalesce(status, 'streaming') = 'streaming' AND replayed <= received),
+        WHERE coalesce(status, 'streaming') = 'streaming'
+          AND replayed <= greatest(received, latest_end_lsn - '0/0')),
         coalesce(date_part('epoch', clock_timestamp() - pg_last_xact_replay_timestamp()), 'Infinity')\
       """;
 
@@ -476,6 +477,7 @@ final class PostgresSession implements ServerSession {
         loginCheckNanos = System.nanoTime();
         var _ = controls.getFirst().submitCommand(createLoginCheck());
       }
+      heldTransactions.updateLimits(workers.getAvailableSize());
       heldTransactions.sendKeepalives();
       statementMonitor.sampleStatements(roundTripSeconds);
       statementMonitor.checkHeldWorkers();

@@ -24,6 +24,8 @@ final class WorkerPool {
   private static final int MAX_WARMING_COUNT = 4;
   private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final long FAILURE_EXPIRY_NANOS = Duration.ofSeconds(30).toNanos();
+
   private final Supplier<PostgresConnection> connector;
   private final IntConsumer backendExitWaiter;
   private final int maxSize;
@@ -43,6 +45,7 @@ final class WorkerPool {
   private int openingCount;
   private int closingCount;
   private long retryNanos = System.nanoTime();
+  private boolean hasOpeningFailed;
 
   private record Waiter(boolean canShare, CompletableFuture<Worker> worker) {}
 
@@ -69,6 +72,13 @@ final class WorkerPool {
 
   int getMaxSize() {
     return maxSize;
+  }
+
+  /** Returns the maximum size, or the current one if the server has lately refused a connection. */
+  synchronized int getAvailableSize() {
+    return hasOpeningFailed && System.nanoTime() - retryNanos < FAILURE_EXPIRY_NANOS
+        ? workers.size() + closingCount
+        : maxSize;
   }
 
   /**
@@ -174,6 +184,7 @@ final class WorkerPool {
     } catch (RuntimeException failure) {
       synchronized (this) {
         openingCount--;
+        hasOpeningFailed = true;
         retryNanos = System.nanoTime() + RETRY_DELAY_NANOS;
         // While any worker exists, the waiters get their turn on it.
         if (workers.isEmpty() && openingCount == 0) {
