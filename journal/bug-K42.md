@@ -9,10 +9,10 @@ to the next.
 **Fix.** `TransientOids` remembers the names of recent OIDs, and a catalog query that has one as a constant or
 parameter looks up the current OID. That also serves uncommitted views.
 
-bug-clients-11.md fixes the collision with a WITH query. Two parts remain. Single-row inserts into a table
+bug-clients-11.md fixes the collision with a WITH query. Single-row inserts into a table
 with a unique key take quadratic time. pandas' `if_exists="replace"` fails in SQLAlchemy, whose reflection
-omits temporary tables.
+omits temporary tables. It fails in the same way on PostgreSQL itself.
 
-**Test.** `CommandLineClientsTest#describesTemporaryTableAndUncommittedView`.
+**Test.** `CommandLineClientsTest#describesTemporaryTableAndUncommittedView` and `#handlesAnExistingTableOfADataFrameLikePostgres`.
 
 **Cost.** Not measured.

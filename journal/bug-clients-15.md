@@ -7,9 +7,9 @@ An independent test of the SQL clients found it. `INSERT ... SELECT` with `NULL`
 **Cause.** The source of an INSERT was analyzed as a query of its own, without the target types. The other
 forms were not parsed, and XML was stored as its output text.
 
-**Fix.** The INSERT itself is analyzed, and its coerced target list runs as the query. XML values, constants and parameters keep their own text. Under a lossy `DateStyle` or `extra_float_digits`, the query runs under exact settings; it
-is still refused if it both returns a lossy type and converts values to text.
+**Fix.** The INSERT itself is analyzed, and its coerced target list runs as the query. XML values, constants and parameters keep their own text. Under a lossy `DateStyle` or `extra_float_digits`, a function with exact settings prints the stored
+columns. A query is still refused if it converts values to text and also stores `seg`, or an imported type that contains `xml` or `seg`.
 
-**Test.** `SessionEquivalenceTest#matchesPostgres`.
+**Test.** `SessionEquivalenceTest#matchesPostgres` and `#storesAFloatBesideItsRoundedText`.
 
 **Cost.** Not measured.

@@ -5,9 +5,10 @@ An independent test of the SQL clients found it. asyncpg got 0A000 for `SELECT (
 **Cause.** The binary format was computed from the text, which PostgreSQL cannot parse for anonymous records
 or overloaded function names.
 
-**Fix.** `BinaryColumnRewriter` makes the query itself call the send function for those columns. A cursor that
-was declared without `BINARY` has already started, so fetching its records in binary format still fails.
+**Fix.** `BinaryColumnRewriter` makes the query itself call the send function for those columns. A cursor starts before
+a `FETCH` chooses the format, so it computes both; restarting it would change its snapshot. If a field may lack a binary format, such as one
+of an imported type other than an enum, the cursor has only the format of its declaration.
 
-**Test.** `ProtocolEquivalenceTest#encodesBinaryValuesLikePostgres`.
+**Test.** `ProtocolEquivalenceTest#encodesBinaryValuesLikePostgres` and `#fetchesARecordOfATextCursorInBinaryFormat`.
 
-**Cost.** Not measured.
+**Cost.** A cursor's records are spooled in both formats. Not measured.

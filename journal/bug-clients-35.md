@@ -5,9 +5,9 @@ changed its count.
 
 **Cause.** PostgreSQL fixes a join's columns when the view is created, but deparses the row as `j.*`.
 
-**Fix.** Such a view becomes unavailable when its inputs' columns change, with an error that asks for its
-replacement.
+**Fix.** Such a view reads each changed table through a WITH query of its recorded columns. If it also has a table's whole
+row, which does gain columns, it is unavailable until it is replaced.
 
-**Test.** `SessionEquivalenceTest#viewNeverAddsColumnToWholeRowOfJoin`.
+**Test.** `SessionEquivalenceTest#viewNeverAddsColumnToWholeRowOfJoin` and `#viewKeepsWholeRowOfJoinAfterAddedColumn`.
 
-**Cost.** An error where PostgreSQL answers.
+**Cost.** Not measured.

@@ -6,8 +6,8 @@
 
 **Cause.** Values travelled as their output text, and `xml_out` omits a declaration that the cast keeps.
 
-**Fix.** Stages return `xml` and `xml[]` cast to text, and the result calls the output function. A composite value with an `xml` field still travels as its output text.
+**Fix.** Stages return `xml` and `xml[]` cast to text, and the result calls the output function. `ExactText` does the same inside composite values, domains and their arrays, and for constants, parameters and the rows of temporary tables. A view whose deparsed constants differ is saved as its own text.
 
-**Test.** `cases/node-values.sql` of `CasesTest`.
+**Test.** `cases/node-values.sql` and `cases/exact-text.sql` of `CasesTest`, `IncompleteCatalogTest.keepsTheDeclarationOfAnXmlField` and `SessionEquivalenceTest#matchesPostgres`.
 
 **Cost.** A result with an `xml` column passes through the private PostgreSQL; not measured.

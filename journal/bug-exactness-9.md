@@ -11,9 +11,10 @@ padding. (c) A `tsvector` from a WIN1252 source had its lexemes in another order
 columns if
 the query reads a source of another encoding. The same goes for user-defined types, which may contain them.
 
-(a) is open. `seg` has no binary format. A text built from `seg_lower` and `seg_upper` was tried in PostgreSQL 15: it keeps the bounds but
-changes the digit counts that the value also stores, and so its output.
+(a) `seg` has no binary format, and a text built from `seg_lower` and `seg_upper` alone changes the digit counts that the value also
+stores. `ExactText` tries two texts, one that replaces only the inexact bounds and one in the form `5(+-)0.3`, and sends the first that gives the same
+bounds and output. If neither does, as for the union of two values in the second form, or if the role cannot use the extension's schema, the value is still rounded.
 
-**Test.** `CasesTest` with `cases/encodings.sql`. `CasesTest.keepsAllDigitsOfASegment` is an expected failure.
+**Test.** `CasesTest` with `cases/encodings.sql`. `CasesTest.keepsAllDigitsOfASegment` and `SessionEquivalenceTest#matchesPostgres`.
 
 **Cost.** One more stage for such results. Not measured.

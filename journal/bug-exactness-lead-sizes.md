@@ -6,7 +6,7 @@ An independent test of exactness suspected it from the code. `pg_relation_size` 
 
 **Fix.** With a constant argument, the six functions of disk usage fail with 0A000. With a computed one they return NULL,
 because an error would break psql's `\dt+` and the listings of browsing tools. A write of a temporary table that has no
-query is not rewritten.
+query fails with 0A000 for any argument.
 
 **Test.** `SessionEquivalenceTest#refusesStatement` and `#listsSizesAsNull`.
 

@@ -6,11 +6,7 @@ Each bug's own file says what remains, and why. These tests show the remainders,
 |---|---|
 | K6 | `IncompleteCatalogTest.unreachablePartitionIsNotSkippedByADroppedConstraint` |
 | K8 | `IncompleteCatalogTest.functionThatBuildsItsClockCallHasNoSecondClock` |
-| K42 | `CommandLineClientsTest.replacesTheTableOfADataFrame` |
 | K51 | `LinkEstimatorTest.isNeverOffThreefoldOnAFastLinkWithJitter` |
-| clients-15 | `SessionEquivalenceTest.storesAFloatBesideItsRoundedText` |
-| clients-17 | `ProtocolEquivalenceTest.fetchesARecordOfATextCursorInBinaryFormat` |
-| engine-11 | `IncompleteCatalogTest.keepsTheDeclarationOfAnXmlField` |
 | operations-5 | `UnmarkedConfigTest.appliesNoTruncatedViewThatWasAppended` |
 | operations-27 | `IncompleteCatalogTest.columnHasItsWidestTypeBeforeEveryPartitionIsImported` |
 | operations-29 | `OpenSourceBugsTest.standbyWithoutConfiguredPrimaryIsNotReadBehindAStalledStream` |

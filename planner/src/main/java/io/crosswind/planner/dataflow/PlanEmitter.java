@@ -190,7 +190,8 @@ public final class PlanEmitter {
             task.engine() == Engine.JAVA
                 ? new Operation.Evaluate(renumberVariables(relation), spillSeed)
                 : new Operation.LocalSql(
-                    PostgresDialect.printLocalSql(relation) + formatSalt(fragment, relation),
+                    PostgresDialect.printLocalSql(relation, catalog)
+                        + formatSalt(fragment, relation),
                     bound.feeds().stream()
                         .anyMatch(feed -> feed.producer().getProperties().isOrdered()),
                     GuardCondition.listGuardIds(relation),

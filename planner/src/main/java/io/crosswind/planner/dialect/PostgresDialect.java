@@ -58,8 +58,14 @@ public final class PostgresDialect implements Dialect {
   }
 
   /** Returns the text of an {@link io.crosswind.planner.plan.Operation.LocalSql}. */
+  public static String printLocalSql(Relation relation, Catalog catalog) {
+    return ExactText.createLocal(catalog)
+        .wrapStatement(printLocalSql(relation), listColumnTypes(relation));
+  }
+
+  /** Returns a statement for the private PostgreSQL that returns the values themselves. */
   public static String printLocalSql(Relation relation) {
-    return new RelationPrinter(new LocalTarget()).printStage(relation);
+    return new RelationPrinter(new LocalTarget()).printStatement(relation);
   }
 
   /** Returns a statement without inputs for the private PostgreSQL. It has no dummy column. */
@@ -71,27 +77,41 @@ public final class PostgresDialect implements Dialect {
   public String printSourceSql(Relation relation, String source, List<Integer> inputColumnCounts) {
     Statement last = lastStatement;
     if (last != null && last.isTextOf(relation, source, inputColumnCounts)) {
-      return last.sql();
+      return wrapSourceSql(last.sql(), relation, source);
     }
     var target = new SourceTarget(catalog, source, inputColumnCounts, number -> "$" + number);
-    String sql = new RelationPrinter(target).printStage(relation);
+    String sql = new RelationPrinter(target).printStatement(relation);
     if (target.hasUnknownSearchPath()) {
       // The second pass qualifies the names that were printed before the view was reached.
-      sql = new RelationPrinter(target).printStage(relation);
+      sql = new RelationPrinter(target).printStatement(relation);
       if (!settings.equals(settings.toPortable())) {
         sql = OutputSettings.wrapStatement(sql, settings);
       }
     }
     lastStatement = new Statement(relation, inputColumnCounts, target, sql);
-    return sql;
+    return wrapSourceSql(sql, relation, source);
   }
 
   @Override
   public String printWithPlaceholders(
       Relation relation, String source, List<Integer> inputColumnCounts) {
-    return new RelationPrinter(
-            new SourceTarget(catalog, source, inputColumnCounts, KeyedScan::formatPlaceholder))
-        .printStage(relation);
+    return wrapSourceSql(
+        new RelationPrinter(
+                new SourceTarget(catalog, source, inputColumnCounts, KeyedScan::formatPlaceholder))
+            .printStatement(relation),
+        relation,
+        source);
+  }
+
+  private String wrapSourceSql(String sql, Relation relation, String source) {
+    SourceProfile profile = catalog.sources().get(source);
+    return new ExactText(
+            catalog, profile == null ? null : profile.environment().extensionSchemas().get("seg"))
+        .wrapStatement(sql, listColumnTypes(relation));
+  }
+
+  private static List<ValueType> listColumnTypes(Relation relation) {
+    return relation.columns().stream().map(Scalar::type).toList();
   }
 
   @Override

@@ -39,7 +39,6 @@ import io.crosswind.planner.algebra.WindowCall;
 import io.crosswind.planner.dialect.Binding.Kind;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.SqlText;
-import io.crosswind.planner.schema.ValueType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -74,24 +73,6 @@ final class RelationPrinter {
     SelectBlock block = printRelation(relation);
     List<Variable> columns = relation.columns();
     return block.formatSelect(columns.isEmpty() ? List.of("1") : bindings.listTexts(columns));
-  }
-
-  /** Prints the statement of a stage, whose rows travel as text. */
-  String printStage(Relation relation) {
-    if (relation.columns().stream().noneMatch(column -> Types.isXml(column.type()))) {
-      return printStatement(relation);
-    }
-    SelectBlock block = printRelation(relation);
-    List<String> texts = new ArrayList<>(bindings.listTexts(relation.columns()));
-    for (int index = 0; index < texts.size(); index++) {
-      ValueType type = relation.columns().get(index).type();
-      if (Types.isXml(type)) {
-        texts.set(
-            index,
-            "(%s)::pg_catalog.text%s".formatted(texts.get(index), Types.isArray(type) ? "[]" : ""));
-      }
-    }
-    return block.formatSelect(texts);
   }
 
   private String printSubquery(Relation relation, boolean needsColumns) {

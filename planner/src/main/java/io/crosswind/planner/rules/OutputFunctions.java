@@ -8,6 +8,7 @@ import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.VariableAllocator;
+import io.crosswind.planner.dialect.ExactText;
 import io.crosswind.planner.schema.Catalog;
 import java.util.List;
 import java.util.function.Predicate;
@@ -15,33 +16,42 @@ import java.util.stream.Stream;
 
 /**
  * Has the private PostgreSQL print the result columns whose text from a stage may not be their
- * output: {@code xml}, which travels as its stored text, and values whose form depends on a
+ * output: values that travel as their {@link ExactText}, and values whose form depends on a
  * source's encoding.
  */
-final class OutputFunctions {
+public final class OutputFunctions {
+  /** Marks a result that is parsed again, so that its columns keep their {@link ExactText}. */
+  public static final Routine EXACT_OUTPUT = Routine.ofFunction("pg_exact_output");
+
   /** No source evaluates a function with this prefix. */
   private static final Routine PRIVATE_OUTPUT = Routine.ofFunction("pg_output");
 
   private OutputFunctions() {}
 
+  public static boolean hasExactOutput(Relation query) {
+    return Relations.containsScalar(
+        query,
+        node ->
+            node instanceof Scalar.Template template && template.routines().contains(EXACT_OUTPUT));
+  }
+
   static Relation formatResult(Relation query, Catalog catalog, VariableAllocator allocator) {
+    ExactText exactText = ExactText.createLocal(catalog);
     boolean readsOtherEncoding = readsOtherEncoding(query, catalog);
     Predicate<Variable> needsFormatting =
         column ->
-            Types.isXml(column.type())
+            exactText.hasLossyOutput(column.type())
                 || (readsOtherEncoding
                     && (Types.dependsOnEncoding(column.type())
                         || Types.isUserDefined(column.type())));
-    if (query.columns().stream().noneMatch(needsFormatting)) {
+    if (query.columns().stream().noneMatch(needsFormatting) || hasExactOutput(query)) {
       return query;
     }
     return new Relation.Project(
         query,
         query.columns().stream()
-            .map(column ->
-                new Assignment(
-                    allocator.createVariable(column.type()),
-                    needsFormatting.test(column) ? formatColumn(column) : column))
+            .map(column -> needsFormatting.test(column) ? formatColumn(column, exactText) : column)
+            .map(value -> new Assignment(allocator.createVariable(value.type()), value))
             .toList(),
         false);
   }
@@ -54,16 +64,16 @@ final class OutputFunctions {
         .anyMatch(source -> !source.encoding().equals("UTF8"));
   }
 
-  private static Scalar formatColumn(Variable column) {
-    if (!Types.isXml(column.type())) {
+  private static Scalar formatColumn(Variable column, ExactText exactText) {
+    if (!exactText.hasLossyOutput(column.type())) {
       return new Scalar.Template(
           List.of("(", ")"), List.of(column), List.of(PRIVATE_OUTPUT), column.type());
     }
-    String function = Types.isArray(column.type()) ? "array_out" : "xml_out";
+    // concat calls the output function, and gives an empty text for NULL.
     return new Scalar.Template(
-        List.of("pg_catalog.textin(pg_catalog." + function + "(", "))"),
-        List.of(column),
-        List.of(),
-        column.type());
+        List.of("CASE WHEN pg_catalog.num_nulls(", ") = 0 THEN pg_catalog.concat(", ") END"),
+        List.of(column, column),
+        List.of(PRIVATE_OUTPUT),
+        Types.TEXT);
   }
 }

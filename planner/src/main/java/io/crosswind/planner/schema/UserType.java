@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     of the automatic one that a node would use
  * @param labelsById an enum's labels at the first source that has the type, by an ID that RENAME
  *     VALUE does not change
+ * @param members the fields of a composite type, or the base type of a domain with an empty name
  */
 public record UserType(
     String name,
@@ -32,12 +33,16 @@ public record UserType(
     @Nullable String extension,
     boolean hasOmittedConstraint,
     Set<Cast> casts,
-    Map<String, String> labelsById) {
+    Map<String, String> labelsById,
+    List<Member> members) {
+
+  /** A part of a type's values. */
+  public record Member(String name, ValueType type) {}
 
   /** A cast to {@code otherType} if {@code isOutput}, and otherwise from it. */
   public record Cast(String otherType, boolean isOutput) {}
 
-  /** Creates a type without label IDs. */
+  /** Creates a type without label IDs or members. */
   public UserType(
       String name,
       String definition,
@@ -46,7 +51,16 @@ public record UserType(
       @Nullable String extension,
       boolean hasOmittedConstraint,
       Set<Cast> casts) {
-    this(name, definition, sourceNames, labels, extension, hasOmittedConstraint, casts, Map.of());
+    this(
+        name,
+        definition,
+        sourceNames,
+        labels,
+        extension,
+        hasOmittedConstraint,
+        casts,
+        Map.of(),
+        List.of());
   }
 
   /** Creates a type that is replaced, never altered, when its definition changes. */

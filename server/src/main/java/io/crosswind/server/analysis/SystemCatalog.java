@@ -2,36 +2,43 @@ package io.crosswind.server.analysis;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Splitter;
 import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Routine.Syntax;
 import io.crosswind.planner.algebra.Scalar.Comparator;
 import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Volatility;
+import io.crosswind.planner.dialect.ExactText;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the OIDs of one private PostgreSQL, with a cache. */
 public final class SystemCatalog {
   /**
-   * Binds PostgreSQL's printer of trees to text. Only the owner may call it, because a malformed
-   * tree can crash the server.
+   * Binds PostgreSQL's printer of trees to text. {@code read_datum} copies the bytes of a value
+   * that is passed by reference, and gives them the type of its second argument. Only the owner may
+   * call these, because a malformed argument can crash the server.
    */
   public static final String SETUP_SCRIPT =
       """
       CREATE FUNCTION pg_crosswind.print_expression(text, oid) RETURNS text
         LANGUAGE internal STRICT AS 'pg_get_expr';
-      REVOKE ALL ON FUNCTION pg_crosswind.print_expression FROM PUBLIC\
+      CREATE FUNCTION pg_crosswind.read_datum(bytea, anyelement) RETURNS anyelement
+        LANGUAGE internal AS 'textout';
+      REVOKE ALL ON FUNCTION pg_crosswind.print_expression, pg_crosswind.read_datum FROM PUBLIC\
       """;
 
   /**
@@ -48,6 +55,7 @@ public final class SystemCatalog {
 
   private static final int MAX_CACHED_LOOKUP_COUNT = 50_000;
   private static final long DEFAULT_COLLATION_OID = 100;
+  private static final String CONSTANT_PREFIX = "{CONST :consttype ";
   private static final String CONSTANTS_SQL =
       "SELECT pg_crosswind.print_expression(node, 0) FROM unnest($1::text[]) node";
   private static final String TYPE_SQL = "SELECT format_type($1, $2)";
@@ -247,18 +255,13 @@ public final class SystemCatalog {
     return lookUp(rows -> rows.getFirst().getString(0), RELATION_SQL, oid);
   }
 
-  /** Returns the output text of each {@code CONST} node, by the node's text. */
-  Map<String, String> printConstants(Collection<String> nodeTexts) {
+  /** Returns a text that parses back to each {@code CONST} node, by the node's text. */
+  Map<String, String> printConstants(Collection<String> nodeTexts, ExactText exactText) {
     Map<String, String> values = new HashMap<>();
     if (!nodeTexts.isEmpty()) {
-      // An xml value is printed as text, because its output function rewrites the declaration.
+
       Command print =
-          Command.of(
-              CONSTANTS_SQL,
-              ArrayLiterals.encodeStrings(
-                  nodeTexts.stream()
-                      .map(node -> node.replace(":consttype 142 ", ":consttype 25 "))
-                      .toList()));
+          Command.of(CONSTANTS_SQL, ArrayLiterals.encodeStrings(List.copyOf(nodeTexts)));
       Iterator<String> keys = nodeTexts.iterator();
       ownerSession
           .apply(
@@ -269,7 +272,36 @@ public final class SystemCatalog {
           .getRows()
           .forEach(row -> values.put(keys.next(), readLiteral(row.getString(0))));
     }
+    values.replaceAll((node, output) -> {
+      ValueType type =
+          getType(
+              Long.parseLong(
+                  node, CONSTANT_PREFIX.length(), node.indexOf(' ', CONSTANT_PREFIX.length()), 10),
+              -1,
+              0);
+      return exactText.hasLossyOutput(type) ? printExactText(node, type, exactText) : output;
+    });
     return values;
+  }
+
+  private String printExactText(String nodeText, ValueType type, ExactText exactText) {
+    String bytes =
+        Splitter.on(' ')
+            .omitEmptyStrings()
+            .splitToStream(nodeText.substring(nodeText.indexOf('[') + 1, nodeText.indexOf(']')))
+            .map(number -> HexFormat.of().toHexDigits((byte) Integer.parseInt(number)))
+            .collect(Collectors.joining("", "\\x", ""));
+    String sql =
+        exactText.wrapStatement(
+            "SELECT pg_crosswind.read_datum($1, NULL::%s)".formatted(type.name()), List.of(type));
+    return ownerSession
+        .apply(
+            List.of(
+                Command.of("SELECT " + CANONICAL_OUTPUT_CALLS).withCaching(),
+                Command.of(sql, bytes)))
+        .getLast()
+        .getFirstRow()
+        .getString(0);
   }
 
   /** Reverses {@code get_const_expr} of ruleutils.c, which quotes all but booleans and numbers. */

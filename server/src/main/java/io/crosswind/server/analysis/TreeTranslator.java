@@ -14,6 +14,7 @@ import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.algebra.Volatility;
+import io.crosswind.planner.dialect.ExactText;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.TableName;
@@ -76,6 +77,8 @@ public final class TreeTranslator {
 
     /** Throws if analysts may not call the function. */
     void checkFunction(long oid);
+
+    ExactText getExactText();
   }
 
   /**
@@ -91,7 +94,7 @@ public final class TreeTranslator {
     this.catalog = catalog;
     this.schema = schema;
     hasWholeRowReference = reader.hasWholeRowReference();
-    constantValues = catalog.printConstants(reader.getConstantTexts());
+    constantValues = catalog.printConstants(reader.getConstantTexts(), schema.getExactText());
   }
 
   /**

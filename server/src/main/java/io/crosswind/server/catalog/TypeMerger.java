@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -214,7 +215,8 @@ final class TypeMerger {
                         null,
                         type.hasOmittedConstraint(),
                         new LinkedHashSet<>(),
-                        mapLabelsById(type)));
+                        mapLabelsById(type),
+                        listMembers(type, memberTypes)));
         if (merged.definition().equals(definition)
             && merged.hasOmittedConstraint() == type.hasOmittedConstraint()
             && !logicalNames.containsValue(name)) {
@@ -231,6 +233,19 @@ final class TypeMerger {
         }
       }
     }
+  }
+
+  private static List<UserType.Member> listMembers(
+      SourceSchema.Type type, List<ValueType> memberTypes) {
+    return switch (type.kind()) {
+      case DOMAIN -> List.of(new UserType.Member("", memberTypes.getFirst()));
+      case COMPOSITE ->
+          IntStream.range(0, memberTypes.size())
+              .mapToObj(index ->
+                  new UserType.Member(type.members().get(index).name(), memberTypes.get(index)))
+              .toList();
+      default -> List.of();
+    };
   }
 
   private static String defineMember(SourceSchema.TypeKind kind, String name, ValueType type) {

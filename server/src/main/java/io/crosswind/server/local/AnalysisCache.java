@@ -149,7 +149,8 @@ final class AnalysisCache {
               new ArrayList<>(shape.literals()),
               query.parameterTypeOids().subList(clientCount, totalCount),
               types,
-              settings);
+              settings,
+              schema.catalog());
     } catch (QueryException _) {
       return Optional.empty();
     }

@@ -2,7 +2,9 @@ package io.crosswind.server.local;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import io.crosswind.planner.dialect.ExactText;
 import io.crosswind.planner.rules.QueryBinder;
+import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.analysis.SystemCatalog;
@@ -41,12 +43,17 @@ final class LiteralConverter {
     this.server = server;
   }
 
-  /** Passes each value through the input and output functions of its type, unless it is "now". */
+  /**
+   * Passes each value through the input and output functions of its type, unless it is "now" or
+   * that output is lossy.
+   */
   List<@Nullable String> normalizeValues(
       List<@Nullable String> values,
       List<Integer> typeOids,
       List<ValueType> types,
-      SessionSettings settings) {
+      SessionSettings settings,
+      Catalog catalog) {
+    ExactText exactText = ExactText.createLocal(catalog);
     List<@Nullable String> results = new ArrayList<>(values);
     List<Integer> indexes =
         IntStream.range(0, values.size())
@@ -54,6 +61,7 @@ final class LiteralConverter {
               String value = values.get(index);
               return value != null
                   && !isOutputForm(value, types.get(index).name())
+                  && !exactText.hasLossyOutput(types.get(index))
                   && !QueryBinder.isClockParameter(value, types.get(index));
             })
             .boxed()
@@ -94,13 +102,10 @@ final class LiteralConverter {
     return ClockLiterals.replaceTimes(row.getString(0), replacements);
   }
 
-  /**
-   * Returns true only if {@code text} is valid, and PostgreSQL would print it unchanged. The output
-   * function of xml rewrites the declaration, so only its execution validates it.
-   */
+  /** Returns true only if {@code text} is valid, and PostgreSQL would print it unchanged. */
   private static boolean isOutputForm(String text, String type) {
     return switch (type) {
-      case "text", "character varying", "bpchar", "xml" -> true;
+      case "text", "character varying", "bpchar" -> true;
       case "integer" -> INTEGER.matcher(text).matches();
       case "bigint" -> BIGINT.matcher(text).matches();
       case "uuid" -> UUID.matcher(text).matches();

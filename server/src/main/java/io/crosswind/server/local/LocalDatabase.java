@@ -256,14 +256,18 @@ public final class LocalDatabase implements AutoCloseable {
                     })));
   }
 
-  /** Returns the current inputs of an installed view; empty if the view is unavailable. */
-  public Optional<List<ViewDefinition.Input>> findViewInputs(String name) {
+  /**
+   * Returns an installed view with its current inputs and enum labels; empty if it is unavailable.
+   */
+  public Optional<ViewDefinition> completeViewDefinition(String name, String deparsedSql) {
     return readSchema(current ->
         Optional.ofNullable(current.schema.views().get(ViewEditor.qualifyName(name)))
             .map(_ ->
                 current.server.analysisPool.useConnection(
                     new CancellationToken(),
-                    connection -> createViewEditor(connection).readInputs(name))));
+                    connection ->
+                        createViewEditor(connection)
+                            .readDefinition(name, deparsedSql, current.schema.catalog()))));
   }
 
   /** Starts a transaction that has the views of {@code context}. The pool rolls it back. */
@@ -301,7 +305,8 @@ public final class LocalDatabase implements AutoCloseable {
   public List<@Nullable String> normalizeParameters(
       AnalyzedQuery query, List<@Nullable String> values, SessionSettings settings) {
     return new LiteralConverter(getInstance().server)
-        .normalizeValues(values, query.parameterTypeOids(), query.parameterTypes(), settings);
+        .normalizeValues(
+            values, query.parameterTypeOids(), query.parameterTypes(), settings, query.catalog());
   }
 
   /**

@@ -2,6 +2,7 @@ package io.crosswind.server.local;
 
 import com.google.common.base.Ascii;
 import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.dialect.ExactText;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -218,6 +219,11 @@ final class QueryAnalyzer {
     @Override
     public void checkFunction(long oid) {
       functions.checkAllowed(oid);
+    }
+
+    @Override
+    public ExactText getExactText() {
+      return ExactText.createLocal(schema.catalog());
     }
   }
 }

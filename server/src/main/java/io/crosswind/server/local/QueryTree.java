@@ -47,6 +47,8 @@ record QueryTree(String nodeText, Set<Constant> clockLiterals) {
       Pattern.compile(
           "( :resulttype (\\d+) :resulttypmod \\d+ :resultcollid \\d+ :coerceformat 2 :location -?\\d+\\})"
               + " :resulttype \\d+( :resulttypmod -1 :resultcollid \\d+ :coercionformat 2 )");
+  private static final Pattern CONSTANT_BYTES =
+      Pattern.compile(" :consttype (?:14[23]|\\d{5,}) [^{}\\[]*+(\\[[^]]*+)");
   private static final Pattern OPERATOR_FIELD = Pattern.compile(" :opnos? (\\d+|\\([^)]*\\))");
   private static final Pattern FIELD_NAMES =
       Pattern.compile(
@@ -142,15 +144,18 @@ record QueryTree(String nodeText, Set<Constant> clockLiterals) {
 
   /**
    * Returns what PostgreSQL's deparser may fail to preserve: the operators, because some syntax
-   * cannot qualify them, and the field names of whole rows, because it renames duplicates.
+   * cannot qualify them, the field names of whole rows, because it renames duplicates, and
+   * constants of xml and imported types, because their output may be lossy.
    */
   List<String> listResolvedNames() {
     Stream<MatchResult> fieldNames =
         nodeText.contains(" :varattno 0 ")
             ? FIELD_NAMES.matcher(nodeText).results()
             : Stream.empty();
-    return Stream.concat(OPERATOR_FIELD.matcher(nodeText).results(), fieldNames)
-        .map(field -> field.group(1))
+    return Stream.concat(
+            Stream.concat(OPERATOR_FIELD.matcher(nodeText).results(), fieldNames)
+                .map(field -> field.group(1)),
+            CONSTANT_BYTES.matcher(nodeText).results().map(field -> field.group(1)).distinct())
         .sorted()
         .toList();
   }

@@ -16,6 +16,7 @@ import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.query.ViewDefinition;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -107,15 +108,12 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
       String name, List<String> columns, String sql, SessionSettings settings, Catalog catalog) {
     List<String> expectedNames = listResolvedNames(sql, settings);
     createOrReplaceView(name, columns, sql, settings);
-    String quotedName = SqlText.quoteTableName(qualifyName(name));
-    List<ViewDefinition.Input> inputs = readInputs(name);
-    String deparsedSql = deparseView(quotedName);
-    Map<String, String> enumLabels =
-        EnumLabelBindings.readViewLabels(this, quotedName, deparsedSql, catalog);
+    String deparsedSql = deparseView(SqlText.quoteTableName(qualifyName(name)));
+    ViewDefinition deparsed = readDefinition(name, deparsedSql, catalog);
     connection.execute("SAVEPOINT comparison");
     try {
       if (listResolvedNames(deparsedSql, defaultSettings).equals(expectedNames)) {
-        return new ViewDefinition(name, deparsedSql, inputs, null, enumLabels);
+        return deparsed;
       }
     } catch (QueryException failure) {
       if (!failure.getError().sqlState().startsWith("42")) {
@@ -134,9 +132,20 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
         columns.isEmpty()
             ? sql
             : "SELECT * FROM (%s\n) saved %s".formatted(sql, formatColumnList(columns)),
-        inputs,
+        deparsed.inputs(),
         settings,
-        enumLabels);
+        deparsed.enumLabels());
+  }
+
+  /** Returns the existing view {@code name} with its current inputs and enum labels. */
+  ViewDefinition readDefinition(String name, String deparsedSql, Catalog catalog) {
+    return new ViewDefinition(
+        name,
+        deparsedSql,
+        readInputs(name),
+        null,
+        EnumLabelBindings.readViewLabels(
+            this, SqlText.quoteTableName(qualifyName(name)), deparsedSql, catalog));
   }
 
   /**
@@ -147,6 +156,7 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
   String adaptToInputs(ViewDefinition view) {
     List<String> statements = new ArrayList<>();
     List<String> alterations = new ArrayList<>();
+    List<ViewDefinition.Input> changedInputs = new ArrayList<>();
     for (ViewDefinition.Input input : view.inputs()) {
       List<InputColumn> columns = readColumns(input.name());
       if (columns.isEmpty() || listNames(columns).equals(input.columns())) {
@@ -166,6 +176,7 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
           "ALTER TABLE %s RENAME TO crosswind_input_%d_%d"
               .formatted(table, connection.getProcessId(), statements.size()));
       statements.add(formatRecordedTable(table, recordedNames, columns));
+      changedInputs.add(input);
       alterations.addAll(formatAlterations(table, recordedNames, columns));
     }
     if (statements.isEmpty()) {
@@ -175,15 +186,43 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
 
     connection.execute("SAVEPOINT adaptation");
     executeDdl(defaultSettings, statements);
+    String sql;
     if (hasWholeRowOfJoin(view.sql())) {
-      throw new QueryException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "it reads the whole row of a join, and the columns of its tables have changed; replace the view");
+      sql = deparseWithRecordedColumns(changedInputs);
+    } else {
+      executeDdl(defaultSettings, alterations);
+      sql = deparseView("pg_temp.crosswind_adapted");
     }
-    executeDdl(defaultSettings, alterations);
-    String sql = deparseView("pg_temp.crosswind_adapted");
     connection.execute("ROLLBACK TO adaptation");
     return sql;
+  }
+
+  /** Deparses the adapted view with a WITH query of the recorded columns in place of each input. */
+  private String deparseWithRecordedColumns(List<ViewDefinition.Input> inputs) {
+    var definitions = new StringJoiner(", ");
+    Set<String> names = new HashSet<>();
+    for (ViewDefinition.Input input : inputs) {
+      String table = SqlText.quoteTableName(input.name());
+      String name = "crosswind_recorded_%d_%d".formatted(connection.getProcessId(), names.size());
+      names.add(name);
+      executeDdl(defaultSettings, List.of("ALTER TABLE %s RENAME TO %s".formatted(table, name)));
+      definitions.add(
+          "%s AS NOT MATERIALIZED (SELECT %s FROM %s)"
+              .formatted(
+                  name,
+                  input.columns().stream()
+                      .map(SqlText::quoteIdentifier)
+                      .collect(Collectors.joining(", ")),
+                  table));
+    }
+    var sql = new StringBuilder(deparseView("pg_temp.crosswind_adapted"));
+    List<SqlToken> tokens = SqlLexer.tokenizeSql(sql.toString());
+    for (int index = tokens.size() - 1; index >= 2; index--) {
+      if (names.contains(tokens.get(index).value()) && tokens.get(index - 1).matches(".")) {
+        sql.delete(tokens.get(index - 2).start(), tokens.get(index).start());
+      }
+    }
+    return "WITH %s SELECT * FROM (%s) adapted".formatted(definitions, sql);
   }
 
   /** Returns the relations that the view {@code name} depends on, with their current columns. */
@@ -256,18 +295,28 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
                 && (tokens.get(index - 2).matches(")") || isName.test(tokens.get(index - 2))));
   }
 
-  /** Such a row keeps its original columns in PostgreSQL, but is deparsed as {@code alias.*}. */
+  /**
+   * Such a row keeps its original columns in PostgreSQL, but is deparsed as {@code alias.*}. Throws
+   * 55000 if {@code sql} also has another whole row, which may need a table's current columns.
+   */
   private boolean hasWholeRowOfJoin(String sql) {
     Set<String> aliases =
         QueryTree.analyzeStatement(
                 connection, sql, List.of(), LocalSettings.toParameters(defaultSettings))
             .listJoinAliases();
     List<SqlToken> tokens = SqlLexer.tokenizeSql(sql);
-    return IntStream.range(2, tokens.size())
-        .anyMatch(index ->
-            tokens.get(index).matches("*")
-                && tokens.get(index - 1).matches(".")
-                && aliases.contains(tokens.get(index - 2).value()));
+    List<String> rowNames =
+        IntStream.range(2, tokens.size())
+            .filter(index -> tokens.get(index).matches("*") && tokens.get(index - 1).matches("."))
+            .mapToObj(index -> tokens.get(index - 2).value())
+            .toList();
+    boolean hasJoinRow = rowNames.stream().anyMatch(aliases::contains);
+    if (hasJoinRow && !aliases.containsAll(rowNames)) {
+      throw new QueryException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "it reads the whole rows of a join and of a table, and the columns of its tables have changed; replace the view");
+    }
+    return hasJoinRow;
   }
 
   private List<String> listResolvedNames(String sql, SessionSettings settings) {

@@ -6,6 +6,7 @@ import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.dialect.PostgresDialect;
 import io.crosswind.planner.rules.Normalizer;
+import io.crosswind.planner.rules.OutputFunctions;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
@@ -74,8 +75,10 @@ public record AnalyzedQuery(
 
   /** Returns the statement for the private PostgreSQL of a query that has no {@code tables}. */
   public String printDirectSql() {
-    return PostgresDialect.printDirectSql(
-        Normalizer.flatten(relation, new VariableAllocator(nextVariableId)));
+    Relation flattened = Normalizer.flatten(relation, new VariableAllocator(nextVariableId));
+    return OutputFunctions.hasExactOutput(relation)
+        ? PostgresDialect.printLocalSql(flattened, catalog)
+        : PostgresDialect.printDirectSql(flattened);
   }
 
   /** Returns about how much heap the algebra takes. */

@@ -15,6 +15,9 @@ import java.util.StringJoiner;
  * @param parameters the session's values for {@code current_setting}, by lower-case name
  * @param binaryColumns the indexes of the result columns that the query returns as the {@code
  *     bytea} of their binary format
+ * @param isTableInput whether a temporary table stores the rows, so that their text must parse back
+ * @param includesText whether {@code binaryColumns} are instead the hex digits of that format, a
+ *     space and their text
  */
 public record QueryContext(
     List<ViewDefinition> views,
@@ -22,9 +25,11 @@ public record QueryContext(
     List<TableDefinition> temporaryTables,
     boolean isInsert,
     Map<String, String> parameters,
-    List<Integer> binaryColumns) {
+    List<Integer> binaryColumns,
+    boolean isTableInput,
+    boolean includesText) {
   public static final QueryContext EMPTY =
-      new QueryContext(List.of(), List.of(), List.of(), false, Map.of(), List.of());
+      new QueryContext(List.of(), List.of(), List.of(), false, Map.of(), List.of(), false, false);
 
   /**
    * A temporary table. Each of {@code types} includes its COLLATE clause. {@code enumLabels} has,
@@ -55,11 +60,20 @@ public record QueryContext(
 
   public QueryContext withParameters(Map<String, String> newParameters) {
     return new QueryContext(
-        views, droppedViews, temporaryTables, isInsert, newParameters, binaryColumns);
+        views,
+        droppedViews,
+        temporaryTables,
+        isInsert,
+        newParameters,
+        binaryColumns,
+        isTableInput,
+        includesText);
   }
 
-  public QueryContext withBinaryColumns(List<Integer> indexes) {
-    return new QueryContext(views, droppedViews, temporaryTables, isInsert, parameters, indexes);
+  public QueryContext withOutputFormat(
+      List<Integer> indexes, boolean isForTable, boolean needsText) {
+    return new QueryContext(
+        views, droppedViews, temporaryTables, isInsert, parameters, indexes, isForTable, needsText);
   }
 
   /** Counts the text of {@code views} and {@code parameters}. */

@@ -2,18 +2,24 @@ package io.crosswind.server.session;
 
 import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Routine;
+import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Call;
 import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.algebra.Volatility;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.ResultColumn;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Makes a query compute the binary format of the result columns whose text cannot be parsed back.
@@ -48,7 +54,21 @@ final class BinaryColumnRewriter {
         .toList();
   }
 
-  static AnalyzedQuery rewriteQuery(AnalyzedQuery query, List<Integer> columnIndexes) {
+  /** Returns false if a record of {@code query} may have a field without a binary format. */
+  static boolean canSendAllTypes(AnalyzedQuery query) {
+    Set<String> names = new HashSet<>(Set.of("aclitem", "gtsvector"));
+    query.catalog().userTypes().stream()
+        .filter(type -> type.labels().isEmpty())
+        .forEach(type -> names.add(type.name()));
+    return !Relations.containsScalar(
+        query.relation(),
+        node ->
+            names.contains(Types.getElementType(node.type()).name())
+                || node.type().name().matches("(pg_|any).*"));
+  }
+
+  static AnalyzedQuery rewriteQuery(AnalyzedQuery query, QueryContext context) {
+    List<Integer> columnIndexes = context.binaryColumns();
     if (columnIndexes.isEmpty()) {
       return query;
     }
@@ -69,13 +89,32 @@ final class BinaryColumnRewriter {
                 List.of(column.type().name()),
                 Volatility.STABLE,
                 true);
-        assignments.add(
-            new Assignment(
-                allocator.createVariable(BYTEA_COLUMN.type()),
-                new Call(routine, List.of(column), BYTEA_COLUMN.type())));
-        columns.set(index, BYTEA_COLUMN);
+        Scalar value = new Call(routine, List.of(column), BYTEA_COLUMN.type());
+        if (context.includesText()) {
+          value =
+              new Scalar.Template(
+                  List.of("(pg_catalog.encode(", ", 'hex') || pg_catalog.concat(' ', ", "))"),
+                  List.of(value, column),
+                  List.of(),
+                  Types.TEXT);
+        }
+        assignments.add(new Assignment(allocator.createVariable(value.type()), value));
+        columns.set(
+            index,
+            context.includesText() ? Session.createTextColumn(BYTEA_COLUMN.name()) : BYTEA_COLUMN);
       }
     }
+    return replaceColumns(query, columns, assignments, allocator);
+  }
+
+  /**
+   * Returns {@code query} with {@code assignments}, which {@code columns} describe, as its result.
+   */
+  static AnalyzedQuery replaceColumns(
+      AnalyzedQuery query,
+      List<ResultColumn> columns,
+      List<Assignment> assignments,
+      VariableAllocator allocator) {
     return new AnalyzedQuery(
         query.sql(),
         addProjection(query.relation(), assignments),

@@ -51,7 +51,7 @@ final class CatalogRewriter {
 
   private static final Pattern TABLE_STATISTICS =
       Pattern.compile("pg_catalog\\.pg_stat(io|_xact)?_(all|user)_(tables|indexes)");
-  private static final Pattern SIZE_FUNCTION =
+  static final Pattern SIZE_FUNCTION =
       Pattern.compile("pg_(relation|total_relation|table|indexes|database|tablespace)_size");
   private static final Set<String> COMMENT_FUNCTIONS = Set.of("obj_description", "col_description");
 
@@ -155,12 +155,16 @@ final class CatalogRewriter {
    */
   private static Scalar rewriteSizeCall(Call call) {
     if (call.arguments().getFirst() instanceof Constant) {
-      throw new QueryException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "function %s is not supported: the sources store the data; call it in a view at the source"
-              .formatted(call.routine().name()));
+      throw createSizeError(call.routine().name());
     }
     return new Constant(null, call.type());
+  }
+
+  static QueryException createSizeError(String functionName) {
+    return new QueryException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "function %s is not supported: the sources store the data; call it in a view at the source"
+            .formatted(functionName));
   }
 
   private Scalar rewriteReference(Scalar reference, String name) {

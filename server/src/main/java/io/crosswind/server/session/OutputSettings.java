@@ -1,15 +1,23 @@
 package io.crosswind.server.session;
 
+import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.algebra.Volatility;
+import io.crosswind.planner.dialect.ExactText;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.rules.OutputFunctions;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.query.AnalyzedQuery;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** Decides where DateStyle and extra_float_digits make the text of a value lossy. */
@@ -26,6 +34,12 @@ public final class OutputSettings {
   private static final Pattern TEXT_TYPE =
       Pattern.compile("^(text|char|bpchar|name|json|xml|cstring)|\\.");
 
+  static final String FORMAT_FUNCTION_SQL =
+      """
+      CREATE FUNCTION pg_catalog.crosswind_format_value(anyelement) RETURNS text LANGUAGE sql STABLE STRICT
+        SET DateStyle = 'ISO' SET extra_float_digits = 1 AS 'SELECT pg_catalog.concat($1)'\
+      """;
+
   private OutputSettings() {}
 
   /** Returns whether values of {@code type} that are printed under {@code settings} parse back. */
@@ -35,12 +49,43 @@ public final class OutputSettings {
   }
 
   /**
-   * Returns the parameters under which {@code query} must run if its rows are to be stored. Throws
-   * 0A000 if its output is lossy under {@code parameters} and its values depend on them.
+   * Makes the text of each result column parse back, although {@code query} runs under {@code
+   * settings}.
+   */
+  static AnalyzedQuery rewriteForStorage(AnalyzedQuery query, SessionSettings settings) {
+    var allocator = new VariableAllocator(query.nextVariableId());
+    ExactText exactText = ExactText.createLocal(query.catalog());
+    List<Assignment> assignments = new ArrayList<>();
+    for (Variable column : query.relation().columns()) {
+      boolean hasLossyOutput = exactText.hasLossyOutput(column.type());
+      if (!hasLossyOutput && isLossless(column.type(), settings)) {
+        assignments.add(Assignment.ofIdentity(column));
+        continue;
+      }
+      var text =
+          new Scalar.Template(
+              List.of(hasLossyOutput ? "(" : "pg_catalog.crosswind_format_value(", ")"),
+              List.of(column),
+              List.of(OutputFunctions.EXACT_OUTPUT),
+              hasLossyOutput ? column.type() : Types.TEXT);
+      assignments.add(new Assignment(allocator.createVariable(text.type()), text));
+    }
+    return allocator.getNextId() == query.nextVariableId()
+        ? query
+        : BinaryColumnRewriter.replaceColumns(query, query.columns(), assignments, allocator);
+  }
+
+  /**
+   * Returns the parameters under which {@code query} must run if its rows are to be stored. The
+   * fields in an {@link ExactText} are printed under them. Throws 0A000 if those may be lossy, and
+   * the query's values depend on {@code parameters}.
    */
   static SessionParameters selectForStorage(AnalyzedQuery query, SessionParameters parameters) {
     SessionSettings settings = parameters.toSettings();
-    if (query.columns().stream().allMatch(column -> isLossless(column.type(), settings))) {
+    if (query.relation().columns().stream()
+        .map(Variable::type)
+        .filter(ExactText.createLocal(query.catalog())::hasLossyOutput)
+        .allMatch(type -> isLossless(type, settings))) {
       return parameters;
     }
     if (Relations.containsScalar(query.relation(), OutputSettings::mayPrintValue)) {

@@ -30,6 +30,9 @@ public final class Portal {
   /** The indexes of the columns that the query returns as the bytea of their binary format. */
   List<Integer> byteaColumns = List.of();
 
+  /** Whether {@code byteaColumns} also have their text, because each FETCH chooses its format. */
+  boolean includesText;
+
   Portal(
       PreparedStatement prepared,
       List<@Nullable String> parameterValues,

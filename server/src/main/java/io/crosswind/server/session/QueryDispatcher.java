@@ -73,6 +73,7 @@ public final class QueryDispatcher {
         Suppliers.memoize(
             () -> evaluator.readServerParameter("server_version", createDefaultSettings()));
     database.addSetupStatement(SystemTables.formatDefinitions());
+    database.addSetupStatement(OutputSettings.FORMAT_FUNCTION_SQL);
 
     queryService.setRequestBuilder(requests::rebuildRequest);
   }

@@ -337,8 +337,10 @@ final class RequestFactory {
     AnalyzedQuery rewritten =
         SettingsRewriter.rewriteQuery(
             rewriter.rewriteQuery(query), request.origin().context().parameters());
-    rewritten =
-        BinaryColumnRewriter.rewriteQuery(rewritten, request.origin().context().binaryColumns());
+    rewritten = BinaryColumnRewriter.rewriteQuery(rewritten, request.origin().context());
+    if (request.origin().context().isTableInput()) {
+      rewritten = OutputSettings.rewriteForStorage(rewritten, request.origin().settings());
+    }
     if (rewriter.dependsOnRole() && !query.tables().isEmpty()) {
       throw new QueryException(
           SqlState.FEATURE_NOT_SUPPORTED,

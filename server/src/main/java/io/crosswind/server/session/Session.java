@@ -245,6 +245,7 @@ public final class Session implements AutoCloseable {
     var portal = new Portal(prepared, allValues, parameters, columns, binaryColumns);
     portal.byteaColumns =
         prepared.statement() instanceof Statement.Fetch fetch
+                && !objects.getPortal(fetch.cursor()).includesText
             ? objects.getPortal(fetch.cursor()).byteaColumns
             : BinaryColumnRewriter.selectColumns(columns, binaryColumns);
     if (!portal.byteaColumns.stream().allMatch(portal::isBinary)) {
@@ -445,7 +446,13 @@ public final class Session implements AutoCloseable {
             client,
             portal.parameters,
             query,
-            portal.prepared.context().withBinaryColumns(portal.byteaColumns),
+            portal
+                .prepared
+                .context()
+                .withOutputFormat(
+                    portal.byteaColumns,
+                    portal.getStatement() instanceof Statement.TableWrite,
+                    portal.includesText),
             portal.parameterValues,
             receivedNanos);
     List<String> skippedSources = created.origin().skippedSources();
@@ -485,7 +492,11 @@ public final class Session implements AutoCloseable {
         addPortal(
             name,
             new Portal(select, origin.parameterValues, origin.parameters, columns, binaryColumns));
-    cursor.byteaColumns = BinaryColumnRewriter.selectColumns(columns, binaryColumns);
+    List<Integer> unparsableColumns =
+        BinaryColumnRewriter.selectColumns(columns, expandFormats(List.of(true), columns));
+    cursor.includesText =
+        !unparsableColumns.isEmpty() && BinaryColumnRewriter.canSendAllTypes(select.getQuery());
+    cursor.byteaColumns = isBinary || cursor.includesText ? unparsableColumns : List.of();
     try {
       cursor.startRows(openRows(cursor));
     } catch (QueryException failure) {
@@ -526,7 +537,12 @@ public final class Session implements AutoCloseable {
       return Optional.of("MOVE " + sendRows(cursor, fetch.maxRowCount(), (_, _, _) -> {}));
     }
     long rowCount =
-        sendRows(cursor, Math.min(maxRowCount, fetch.maxRowCount() - portal.fetchedRowCount), sink);
+        sendRows(
+            cursor,
+            Math.min(maxRowCount, fetch.maxRowCount() - portal.fetchedRowCount),
+            cursor.includesText
+                ? new FormatSelectingSink(sink, portal, cursor.byteaColumns)
+                : sink);
     portal.fetchedRowCount += rowCount;
     return rowCount < maxRowCount
         ? Optional.of("FETCH " + portal.fetchedRowCount)

@@ -1,5 +1,6 @@
 package io.crosswind.server.session;
 
+import io.crosswind.planner.dialect.ExactText;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -108,6 +109,7 @@ record TableEditor(
   Outcome changeRows(TemporaryTable table, Effect effect, List<Command> executions) {
     boolean keepsRows = effect == Effect.ADDS_ROWS && !table.schema().hasUniqueKey();
     List<Command> commands = loadTable(keepsRows ? table.withRows(ConstantRows.EMPTY) : table);
+    Catalog catalog = evaluator.getCatalog();
     return evaluator.runAndRollBack(
         null,
         user,
@@ -115,7 +117,12 @@ record TableEditor(
         cancellation,
         pipeline -> {
           List<String> commandTags = executeClientCommands(commands, executions, pipeline);
-          TemporaryTable changed = readTable(table.schema(), table.onCommit(), pipeline);
+          TemporaryTable changed =
+              readTable(
+                  table.schema().addEnumLabels(pipeline, catalog),
+                  table.onCommit(),
+                  pipeline,
+                  catalog);
           return new Outcome(
               keepsRows ? changed.withRows(table.rows().append(changed.rows())) : changed,
               commandTags);
@@ -150,7 +157,8 @@ record TableEditor(
               return readTable(
                   TemporaryTableSchema.readSchema(newName, pipeline, catalog),
                   table.onCommit(),
-                  pipeline);
+                  pipeline,
+                  catalog);
             });
     checkRestorable(changed);
     return changed;
@@ -240,21 +248,17 @@ record TableEditor(
   }
 
   private static TemporaryTable readTable(
-      TemporaryTableSchema schema, Statement.CommitAction onCommit, PipelineExecutor pipeline) {
+      TemporaryTableSchema schema,
+      Statement.CommitAction onCommit,
+      PipelineExecutor pipeline,
+      Catalog catalog) {
     QueryContext.TableDefinition definition = schema.definition();
-    var select =
-        new StringJoiner(
-            ", ", "SELECT ", " FROM " + TemporaryTable.formatSqlName(definition.name()));
-    for (int index = 0; index < definition.columns().size(); index++) {
-      // The output function of xml rewrites the declaration, and the cast does not.
-      String type = definition.types().get(index);
-      select.add(
-          SqlText.quoteIdentifier(definition.columns().get(index))
-              + (type.equals("xml") || type.equals("xml[]") ? type.replace("xml", "::text") : ""));
-    }
+    String select =
+        ExactText.createLocal(catalog)
+            .wrapStatement(
+                "TABLE " + TemporaryTable.formatSqlName(definition.name()), schema.columnTypes());
     var collector = new RowCollector();
-    List<Command> commands =
-        new ArrayList<>(List.of(Command.of(select.toString()).withOutput(collector)));
+    List<Command> commands = new ArrayList<>(List.of(Command.of(select).withOutput(collector)));
     schema
         .sequences()
         .forEach(sequence ->

@@ -1,9 +1,11 @@
 package io.crosswind.server.session;
 
+import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SqlText;
+import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.local.EnumLabelBindings;
 import io.crosswind.server.local.LocalSettings;
 import io.crosswind.server.local.PipelineExecutor;
@@ -21,6 +23,7 @@ import java.util.stream.Stream;
  * statements mean the same at any time and under any settings, given {@link
  * LocalSettings#DEFINITION_SEARCH_PATH}.
  *
+ * @param columnTypes with the schema of each imported type, and without modifiers
  * @param creationStatements create the empty table
  * @param constraintStatements run after the rows are loaded, which may violate a NOT VALID
  *     constraint
@@ -29,6 +32,7 @@ import java.util.stream.Stream;
  */
 record TemporaryTableSchema(
     QueryContext.TableDefinition definition,
+    List<ValueType> columnTypes,
     List<String> creationStatements,
     List<String> constraintStatements,
     List<String> generatedColumns,
@@ -52,7 +56,8 @@ record TemporaryTableSchema(
             WHERE conrelid = attrelid AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated) THEN ' NOT NULL' END),
         attgenerated <> '',
         EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'p' AND NOT condeferrable AND attnum = ANY (conkey)),
-        EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND (indisunique OR indisexclusion))
+        EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND (indisunique OR indisexclusion)),
+        concat(CASE WHEN typnamespace = 'public'::regnamespace AND pg_type_is_visible(atttypid) THEN 'public.' END, format_type(atttypid, NULL))
       FROM pg_attribute JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
       WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped ORDER BY attnum\
       """;
@@ -80,6 +85,7 @@ record TemporaryTableSchema(
   static TemporaryTableSchema createUndefined(String name) {
     return new TemporaryTableSchema(
         new QueryContext.TableDefinition(name, List.of(), List.of(), List.of(), Map.of()),
+        List.of(),
         List.of(),
         List.of(),
         List.of(),
@@ -125,11 +131,36 @@ record TemporaryTableSchema(
             listValues(columns, 1),
             listFlaggedColumns(columns, 4),
             EnumLabelBindings.readTableLabels(pipeline, table, catalog)),
+        listValues(columns, 6).stream().map(ValueType::of).toList(),
         creationStatements,
         listValues(results.get(2).getRows(), 0),
         listFlaggedColumns(columns, 3),
         listValues(sequences, 0),
         columns.getFirst().getBoolean(5));
+  }
+
+  /** Returns this schema with the labels that its enums have gained, which new rows may contain. */
+  TemporaryTableSchema addEnumLabels(PipelineExecutor pipeline, Catalog catalog) {
+    if (columnTypes.stream().noneMatch(Types::isUserDefined)) {
+      return this;
+    }
+    Map<String, String> labels =
+        EnumLabelBindings.readTableLabels(
+            pipeline, TemporaryTable.formatSqlName(definition.name()), catalog);
+    labels.putAll(definition.enumLabels());
+    return new TemporaryTableSchema(
+        new QueryContext.TableDefinition(
+            definition.name(),
+            definition.columns(),
+            definition.types(),
+            definition.primaryKey(),
+            labels),
+        columnTypes,
+        creationStatements,
+        constraintStatements,
+        generatedColumns,
+        sequences,
+        hasUniqueKey);
   }
 
   /** Returns the statements that create the empty table with its constraints. */

@@ -104,7 +104,9 @@ final class Transaction {
         values.tables().listMentionedTables(sql),
         isInsert,
         Map.of(),
-        List.of());
+        List.of(),
+        /* isTableInput= */ false,
+        /* includesText= */ false);
   }
 
   /** Counts every savepoint since the session started. */

@@ -198,7 +198,9 @@ public final class ViewCatalog {
         context.temporaryTables(),
         context.isInsert(),
         context.parameters(),
-        context.binaryColumns());
+        context.binaryColumns(),
+        context.isTableInput(),
+        context.includesText());
   }
 
   /** Returns the saved views that {@code query} reads at any depth. */

@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives each view that 0.2.0 saved the inputs that it has when this node first installs it, and
- * saves them in the log. Thread-safe.
+ * Gives each view that 0.2.0 saved the inputs and enum labels that it has when this node first
+ * installs it, and saves them in the log. Thread-safe.
  */
 final class ViewMigration {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewMigration.class);
@@ -46,18 +46,18 @@ final class ViewMigration {
     for (SavedView view : views) {
       if (view.version() == 0 && !migratedViews.containsKey(view)) {
         database
-            .findViewInputs(view.name())
-            .ifPresent(inputs -> {
+            .completeViewDefinition(view.name(), view.sql())
+            .ifPresent(definition -> {
               var migrated =
                   new SavedView(
                       view.name(),
                       view.owner(),
                       view.sql(),
                       0,
-                      savedViewSelector.apply(inputs),
-                      inputs,
+                      savedViewSelector.apply(definition.inputs()),
+                      definition.inputs(),
                       null,
-                      Map.of());
+                      definition.enumLabels());
               migratedViews.put(view, migrated);
               unsavedViews.add(migrated);
             });

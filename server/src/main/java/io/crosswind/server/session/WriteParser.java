@@ -244,6 +244,15 @@ final class WriteParser {
       }
     }
     checkExtractFields(allTokens);
+    for (int index = 0; index + 1 < allTokens.size(); index++) {
+      SqlToken token = allTokens.get(index);
+      if (token.isIdentifier()
+          && allTokens.get(index + 1).matches("(")
+          && CatalogRewriter.SIZE_FUNCTION.matcher(token.value()).matches()
+          && allTokens.stream().noneMatch(WriteParser::isQueryKeyword)) {
+        throw CatalogRewriter.createSizeError(token.value());
+      }
+    }
   }
 
   private static void checkParameterReads(List<SqlToken> allTokens) {

@@ -128,9 +128,6 @@ class IncompleteCatalogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a composite value travels as its output text",
-      withExceptions = AssertionError.class)
   void keepsTheDeclarationOfAnXmlField() throws IOException {
     String document = "<?xml version=\"1.0\" encoding=\"UTF-8\"?><a/>";
     server.executeScript(

@@ -15,7 +15,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs psql and the Python drivers, which scripts/setup installs, against secured nodes. */
 class CommandLineClientsTest {
@@ -162,23 +161,39 @@ class CommandLineClientsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "SQLAlchemy's reflection omits temporary tables",
-      withExceptions = AssertionError.class)
-  void replacesTheTableOfADataFrame() {
+  void handlesAnExistingTableOfADataFrameLikePostgres() {
     String script =
         """
-        import pandas, sqlalchemy
-        with sqlalchemy.create_engine("postgresql+psycopg2://").begin() as connection:
-            connection.execute(sqlalchemy.text("SET search_path = pg_temp, public"))
-            for value in (1, 2):
-                pandas.DataFrame({"id": [value]}).to_sql("ids", connection, if_exists="replace", index=False)
-            print(connection.execute(sqlalchemy.text("TABLE ids")).fetchall())
+        import itertools, pandas, sqlalchemy
+        for schema, mode in itertools.product((None, "pg_temp"), ("replace", "append", "fail")):
+            try:
+                with sqlalchemy.create_engine("postgresql+psycopg2://").begin() as connection:
+                    connection.execute(sqlalchemy.text("SET search_path = pg_temp, public"))
+                    for value in (1, 2):
+                        pandas.DataFrame({"id": [value]}).to_sql("ids", connection, schema=schema, if_exists=mode, index=False)
+                    print(schema, mode, connection.execute(sqlalchemy.text("TABLE ids")).fetchall())
+            except (ValueError, sqlalchemy.exc.SQLAlchemyError) as error:
+                print(schema, mode, type(error).__name__)
         """;
+    ProcessBuilder reference = createClient("postgres", findPython(), "-W", "ignore", "-");
+    reference
+        .environment()
+        .putAll(
+            Map.of(
+                "PGPORT",
+                Integer.toString(cluster.getSource().getPort()),
+                "PGDATABASE",
+                "postgres",
+                "PGSSLMODE",
+                "disable",
+                "PGCHANNELBINDING",
+                "disable"));
+
     assertThat(
             TestCluster.runProcess(
                 createClient("analyst", findPython(), "-W", "ignore", "-"), script))
-        .isEqualTo("[(2,)]\n");
+        .isEqualTo(TestCluster.runProcess(reference, script))
+        .contains("None append [(1,), (2,)]");
   }
 
   @Test

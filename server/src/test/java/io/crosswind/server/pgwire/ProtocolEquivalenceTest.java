@@ -18,7 +18,6 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sends the same messages to Crosswind and to PostgreSQL, and expects the same responses. */
 class ProtocolEquivalenceTest {
@@ -184,9 +183,6 @@ class ProtocolEquivalenceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the cursor has started, and a record's text cannot be parsed",
-      withExceptions = AssertionError.class)
   void fetchesARecordOfATextCursorInBinaryFormat() throws IOException {
     assertSameBinaryRows(
         "FETCH pairs",

@@ -114,6 +114,8 @@ class SessionEquivalenceTest {
           0A000 | SELECT pg_total_relation_size('staff')
           0A000 | SELECT pg_size_pretty(pg_relation_size('staff')) FROM staff
           0A000 | SELECT pg_database_size('crosswind')
+          0A000 | INSERT INTO t VALUES (pg_relation_size('staff'))
+          0A000 | UPDATE t SET a = pg_catalog.pg_table_size('staff')
           0A000 | ALTER TABLE t ADD b int DEFAULT 7; INSERT INTO t VALUES ((SELECT 'x'), DEFAULT)
           0A000 | ALTER TABLE t ADD b int DEFAULT 7; INSERT INTO t VALUES ((SELECT 'x'), 1), ('y', DEFAULT)
           25006 | WITH w AS (SELECT 'x') INSERT INTO t TABLE w
@@ -186,9 +188,24 @@ class SessionEquivalenceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "one query cannot run under both exact and lossy output settings",
-      withExceptions = AssertionError.class)
+  void temporaryTableNeverReadsReusedNameOfLabelAddedAfterItsDefinition() throws SQLException {
+    executeAtSource(
+        "CREATE TYPE stage AS ENUM ('first'); CREATE TABLE staged AS SELECT 'first'::stage");
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(node, "CREATE TEMP TABLE copied AS TABLE crm.staged");
+      executeAtSource("ALTER TYPE stage ADD VALUE 'late'");
+      executeAtSource("INSERT INTO staged VALUES ('late')");
+      assertThat(describeOutcome(node, "INSERT INTO copied TABLE crm.staged")).isEqualTo("count 2");
+
+      executeAtSource(
+          "ALTER TYPE stage RENAME VALUE 'late' TO 'second'; ALTER TYPE stage ADD VALUE 'late'");
+
+      assertThat(describeOutcome(node, "SELECT count(*) FROM copied JOIN crm.staged USING (stage)"))
+          .startsWith("ERROR 55000");
+    }
+  }
+
+  @Test
   void storesAFloatBesideItsRoundedText() throws SQLException {
     matchesPostgres(
         """
@@ -273,7 +290,7 @@ class SessionEquivalenceTest {
 
       executeAtSource("ALTER TABLE joined ADD note text");
 
-      assertThat(describeOutcome(node, "TABLE complete")).contains("replace the view");
+      assertThat(describeOutcome(node, "TABLE complete")).isEqualTo("[1]");
     }
   }
 
@@ -295,9 +312,6 @@ class SessionEquivalenceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the view is unavailable until it is replaced",
-      withExceptions = AssertionError.class)
   void viewKeepsWholeRowOfJoinAfterAddedColumn() throws SQLException {
     executeAtSource("CREATE TABLE widened AS SELECT 1 AS id");
     try (Connection node = cluster.connect(0, "ana")) {

@@ -9,6 +9,7 @@ import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.UserType;
 import io.crosswind.server.cluster.SavedView;
 import io.crosswind.server.cluster.ViewSnapshot;
 import io.crosswind.server.cluster.ViewStore;
@@ -33,7 +34,12 @@ class ViewMigrationTest {
   void savesInputsOfViewThatEarlierReleaseSaved(@TempDir Path directory) throws Exception {
     var snapshot =
         new ViewSnapshot(
-            1, List.of(new SavedView("old", "ana", "SELECT public.x FROM public.t public(x)")));
+            1,
+            List.of(
+                new SavedView(
+                    "old",
+                    "ana",
+                    "SELECT public.x FROM public.t public(x) WHERE 'new'::public.phase IS NOT NULL")));
     var commit = new CompletableFuture<ViewTransaction>();
     ViewStore store =
         Reflection.newProxy(
@@ -62,7 +68,17 @@ class ViewMigrationTest {
               new DatabaseLocale("C", "C", null),
               Map.of(TABLE, table),
               Map.of(),
-              List.of(),
+              List.of(
+                  new UserType(
+                      "public.phase",
+                      "CREATE TYPE public.phase AS ENUM ('new')",
+                      Map.of(),
+                      List.of("new"),
+                      null,
+                      false,
+                      Set.of(),
+                      Map.of("crm.1", "new"),
+                      List.of())),
               List.of(),
               Map.of()));
       views.installLatestViews();
@@ -71,6 +87,7 @@ class ViewMigrationTest {
       SavedView saved = commit.join().savedViews().getFirst();
       assertThat(commit.join().expectedVersions()).isEqualTo(Map.of("old", 0L));
       assertThat(saved.inputs()).containsExactly(new ViewDefinition.Input(TABLE, List.of("id")));
+      assertThat(saved.enumLabels()).isEqualTo(Map.of("crm.1", "new"));
       assertThat(ViewCatalog.listInputNames(saved)).doesNotContain("x");
     }
   }

@@ -12,6 +12,12 @@ CREATE TABLE refunds (legacy int, order_id int, gross int, fee int);
 CREATE TABLE payments (order_id int, paid int);
 INSERT INTO shipments VALUES (7, 1, 100); INSERT INTO invoices VALUES (7, 1, 500);
 INSERT INTO refunds VALUES (0, 1, 30, 3); INSERT INTO payments VALUES (1, 9);
+CREATE EXTENSION seg; CREATE DOMAIN markup AS xml; CREATE TYPE letter AS (body markup, parts xml[], span seg, sent date);
+CREATE TABLE letters (id int, letter letter, archive letter[], note markup, span seg, spans seg[]);
+INSERT INTO letters SELECT id, letter, array_fill(letter, '{2,1}', '{0,3}'), body, span, ARRAY[span, NULL]
+  FROM unnest('{1 .. 3.1234567,5(+-)0.3,10(+-)0.1,<-1.23456789e-7 ..,.. >12345678,~2.7182818,1.50 .. 2}'::seg[]) WITH ORDINALITY s (span, id),
+    CAST('<?xml version="1.0" encoding="UTF-8"?><a/>' AS xml) body, LATERAL (SELECT (body, ARRAY[body], span, '2026-01-02')::letter AS letter) l;
+INSERT INTO letters (id, letter, archive) VALUES (8, NULL, NULL), (9, '(,,,)', '{}'), (10, '("",{},,)', '{NULL,"(,,,)"}');
 
 -- An extension's operators apply under a path without public.
 CREATE VIEW visible_staff AS SELECT id FROM staff WHERE department IS DISTINCT FROM 'executive' AND pg_sleep(0) IS NOT NULL
@@ -326,3 +332,37 @@ INSERT INTO t VALUES (current_setting('extra_float_digits'), DEFAULT), (current_
 INSERT INTO t VALUES (current_setting('statement_timeout')), (pg_catalog.current_setting('work_' || 'mem'))
 UPDATE t SET b = b || current_setting('bytea_output', true)
 TABLE t
+
+-- Values with xml or seg keep what their output omits.
+SELECT * FROM letters ORDER BY id
+SELECT id, (letter).body::text, (letter).parts[1]::text, (archive[1][3]).body::text, note::text, seg_lower(span), seg_upper(span), seg_upper(spans[1]), seg_lower((archive[0][3]).span) FROM letters WHERE pg_sleep(0) IS NOT NULL ORDER BY id
+SELECT id, letter::text, archive::text, span::text, spans::text, concat(note), l FROM letters l WHERE pg_sleep(0) IS NOT NULL ORDER BY id
+SELECT id, letter::text, span::text, span || 'x' FROM letters JOIN orders USING (id) ORDER BY id
+SELECT id FROM letters WHERE span IN ('1 .. 3.1234567', '5(+-)0.3', '10(+-)0.1', '~2.7182818') ORDER BY id
+SELECT ('{"<?xml version=''1.0'' encoding=''UTF-8''?><a/>"}'::xml[])[1]::text, ('("<?xml version=''1.0'' encoding=''UTF-8''?><a/>",,,)'::letter).body::text, seg_upper(('(,,3.1234567,)'::letter).span), '3.1234567'::seg
+CREATE VIEW exact_constants AS SELECT id, '<?xml version="1.0" encoding="UTF-8"?><a/>'::xml::text FROM letters WHERE span = '1 .. 3.1234567'
+TABLE exact_constants
+
+-- A temporary table keeps what the output of xml or seg omits.
+CREATE TEMP TABLE copied AS TABLE letters
+INSERT INTO copied SELECT id + 10, letter, archive, note, span, spans FROM copied
+UPDATE copied SET id = id + 1
+SELECT * FROM copied ORDER BY id
+SELECT id, (letter).body::text, (letter).parts[1]::text, (archive[1][3]).body::text, note::text, seg_lower(span), seg_upper(span), seg_upper(spans[1]), seg_lower((archive[0][3]).span) FROM copied ORDER BY id
+CREATE TEMP TABLE documents AS SELECT (letter).parts[1] AS body FROM letters WHERE id = 1
+SELECT body::text FROM documents
+
+-- Dates are stored beside their text in a lossy style.
+CREATE TEMP TABLE dated (day date, moment timestamptz, days date[], label text)
+SET DateStyle = 'SQL, YMD'; INSERT INTO dated SELECT joined_on, joined_on, ARRAY[joined_on], joined_on::text FROM customers WHERE id < 3; INSERT INTO dated SELECT max(day) + count(*)::int, NULL, NULL, max(day)::text FROM dated; SET DateStyle = 'ISO, MDY'
+SELECT * FROM dated ORDER BY day
+
+-- A cursor returns records as text, also with fields that have no binary format.
+BEGIN
+DECLARE plain CURSOR FOR SELECT (id, name, tier, joined_on), CASE WHEN id > 1 THEN ARRAY[(id, 'a b')] END FROM customers ORDER BY id
+FETCH 2 FROM plain
+MOVE plain
+FETCH ALL FROM plain
+DECLARE books CURSOR FOR SELECT (id, '978-0-306-40615-7'::isbn13) FROM staff ORDER BY id
+FETCH ALL FROM books
+COMMIT

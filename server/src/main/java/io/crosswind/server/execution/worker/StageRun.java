@@ -343,7 +343,8 @@ final class StageRun {
   private void evaluateInPostgres(Operation.Evaluate evaluation, List<List<Spool>> inputs) {
     executeLocally(
         new Operation.LocalSql(
-            PostgresDialect.printLocalSql(evaluation.relation()),
+            PostgresDialect.printLocalSql(
+                evaluation.relation(), services.localDatabase().getCatalog()),
             /* hasOrderedInput= */ true,
             List.of(),
             List.of()),
