@@ -229,7 +229,7 @@ final class ExpressionTranslator {
     List<TreeNode> nodes = node.getNodes("args");
     boolean isVariadic = node.isTrue("funcvariadic");
     if (!isVariadic && nodes.stream().noneMatch(each -> each.hasTag("NAMEDARGEXPR"))) {
-      return routine.name().equals("session_user") || routine.name().equals("current_user")
+      return List.of("session_user", "current_user", "getpgusername").contains(routine.name())
           ? TreeTranslator.CURRENT_USER
           : new Call(routine, arguments, type);
     }

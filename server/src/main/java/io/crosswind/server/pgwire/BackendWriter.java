@@ -28,7 +28,7 @@ final class BackendWriter {
   private final MessageWriter output;
   private final RowPipeline pipeline;
   private final Map<String, String> reportedParameters = new HashMap<>();
-  private SessionParameters lastParameters = new SessionParameters(Map.of());
+  private SessionParameters lastParameters = new SessionParameters(Map.of(), Map.of());
 
   BackendWriter(OutputStream stream) {
     output = new MessageWriter(stream);

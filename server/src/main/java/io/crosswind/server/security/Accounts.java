@@ -16,15 +16,21 @@ import java.util.Set;
  * @param removalCounts how often each user name has been removed
  * @param previousNames the users when a command last wrote the file; reveals entries deleted by
  *     hand
+ * @param hasUncountedRemovals whether a release without {@code removalCounts} wrote the file
  */
 public record Accounts(
     Map<String, Account> users,
     Map<String, List<Grant>> groups,
     Map<String, Integer> removalCounts,
-    Set<String> previousNames) {
+    Set<String> previousNames,
+    boolean hasUncountedRemovals) {
   static Accounts createEmpty() {
     return new Accounts(
-        new LinkedHashMap<>(), new LinkedHashMap<>(), new LinkedHashMap<>(), new LinkedHashSet<>());
+        new LinkedHashMap<>(),
+        new LinkedHashMap<>(),
+        new LinkedHashMap<>(),
+        new LinkedHashSet<>(),
+        false);
   }
 
   /** Returns the accounts, each with its groups' grants added to its own. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.common.collect.Sets;
 import io.crosswind.server.config.YamlValue;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -12,6 +13,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -39,9 +42,19 @@ public final class UsersFile {
 
   /** Throws ConfigException. */
   static Accounts parseAccounts(YamlValue root) {
-    root.checkKeys("version", "groups", "users", "removed", "known_names");
-    root.findValue("version").ifPresent(version -> version.asInt(1, FORMAT_VERSION));
-    Accounts accounts = Accounts.createEmpty();
+    root.checkKeys("version", "groups", "users", "removed", "known_names", "uncounted_removals");
+    int version =
+        root.findValue("version")
+            .map(value -> value.asInt(1, FORMAT_VERSION))
+            .orElse(FORMAT_VERSION);
+    var accounts =
+        new Accounts(
+            new LinkedHashMap<>(),
+            new LinkedHashMap<>(),
+            new LinkedHashMap<>(),
+            new LinkedHashSet<>(),
+            version < 3
+                || root.findValue("uncounted_removals").map(YamlValue::asBoolean).orElse(false));
     for (YamlValue entry : root.listItems("groups")) {
       entry.checkKeys("name", "grants");
       YamlValue name = entry.getValue("name");
@@ -86,7 +99,9 @@ public final class UsersFile {
   /**
    * Applies {@code change} to the accounts, which it may modify. Concurrent processes take turns.
    */
-  public static void updateAccounts(Path file, Consumer<Accounts> change) throws IOException {
+  public static void updateAccounts(Path path, Consumer<Accounts> change) throws IOException {
+    // Replacing a symbolic link would leave its target, which nodes may read, unchanged.
+    Path file = Files.isSymbolicLink(path) ? path.toRealPath() : path;
     Path lockFile = file.resolveSibling("." + file.getFileName() + ".lock");
     try (var channel =
             FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -95,6 +110,10 @@ public final class UsersFile {
           Files.exists(file) && Files.size(file) > 0 ? readAccounts(file) : Accounts.createEmpty();
       countRemovals(accounts);
       change.accept(accounts);
+      if (accounts.hasUncountedRemovals()) {
+        Sets.difference(accounts.users().keySet(), accounts.previousNames())
+            .forEach(name -> accounts.removalCounts().putIfAbsent(name, 1));
+      }
       countRemovals(accounts);
       writeAccounts(file, accounts);
     }
@@ -121,6 +140,9 @@ public final class UsersFile {
         .removalCounts()
         .forEach((name, count) ->
             root.withArrayProperty("removed").addObject().put("name", name).put("count", count));
+    if (accounts.hasUncountedRemovals()) {
+      root.put("uncounted_removals", true);
+    }
     putStrings(root, "known_names", List.copyOf(accounts.previousNames()));
     ArrayNode entries = root.putArray("users");
     for (Account account : accounts.users().values()) {
@@ -136,6 +158,8 @@ public final class UsersFile {
         putStrings(entry, "groups", user.groups());
       }
     }
+    // No node or command could read a file with a blank name.
+    var _ = parseAccounts(YamlValue.parseText(file, YAML.writeValueAsString(root)));
     Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), ".users", ".tmp");
     if (Files.exists(file)) {
       // Keeps the owner and mode, so that the server can still read a file that root has changed.

@@ -37,6 +37,8 @@ final class ParameterRules {
       String name, String value, SessionParameters current, LocalEvaluator evaluator) {
     return switch (name) {
       case SessionParameters.NOTICES,
+          SessionParameters.READ_ONLY,
+          SessionParameters.DEFAULT_READ_ONLY,
           SessionParameters.SKIP_UNREACHABLE,
           SessionParameters.FORCE_SWITCHES ->
           parseBoolean(name, value) ? "on" : "off";
@@ -56,10 +58,7 @@ final class ParameterRules {
         validateIsolationLevel(Ascii.toLowerCase(value));
         yield "read committed";
       }
-      case "transaction_read_only", "default_transaction_read_only" -> {
-        parseBoolean(name, value);
-        yield "on";
-      }
+
       default -> {
         if (EFFECTIVE_NAMES.contains(name) || name.matches(IGNORED_NAME_PATTERN)) {
           yield evaluator.normalizeSetting(name, value, current.toSettings());

@@ -18,6 +18,9 @@ public final class Portal {
   /** The rows that a FETCH portal has sent in all its executions. */
   long fetchedRowCount;
 
+  /** The number of rows that have been read from {@code rows}. */
+  long consumedRowCount;
+
   /** Whether the portal outlives its transaction if that commits. */
   boolean isHeld;
 

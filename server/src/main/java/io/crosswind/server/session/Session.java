@@ -245,6 +245,7 @@ public final class Session implements AutoCloseable {
     var portal = new Portal(prepared, allValues, parameters, columns, binaryColumns);
     portal.byteaColumns =
         prepared.statement() instanceof Statement.Fetch fetch
+                && !fetch.isMove()
                 && !objects.getPortal(fetch.cursor()).includesText
             ? objects.getPortal(fetch.cursor()).byteaColumns
             : BinaryColumnRewriter.selectColumns(columns, binaryColumns);
@@ -395,6 +396,7 @@ public final class Session implements AutoCloseable {
     }
     sink.startRows();
     long rowCount = Objects.requireNonNull(portal.rows).transferRows(maxRowCount, sink, request);
+    portal.consumedRowCount += rowCount;
     sink.finishRows();
     return rowCount;
   }
@@ -533,6 +535,15 @@ public final class Session implements AutoCloseable {
       throw new QueryException(
           SqlState.INVALID_CURSOR_NAME, "portal \"%s\" is not a cursor".formatted(fetch.cursor()));
     }
+    if (portal.fetchedRowCount == 0) {
+      long skippedRowCount = fetch.offset() - (fetch.isAbsolute() ? cursor.consumedRowCount : 0);
+      if (skippedRowCount < 0) {
+        throw StatementParser.createForwardOnlyError();
+      }
+      if (skippedRowCount > 0) {
+        sendRows(cursor, skippedRowCount, (_, _, _) -> {});
+      }
+    }
     if (fetch.isMove()) {
       return Optional.of("MOVE " + sendRows(cursor, fetch.maxRowCount(), (_, _, _) -> {}));
     }
@@ -556,15 +567,18 @@ public final class Session implements AutoCloseable {
         String value = set.value();
         String newValue =
             value == null
-                ? initialParameters.values().get(set.name())
+                ? initialParameters.findAssignedValue(set.name())
                 : ParameterRules.normalizeValue(
                     set.name(), value, getParameters(), dispatcher.getEvaluator());
         transaction.changeParameters(
-            values -> values.withValue(set.name(), newValue), set.isLocal());
+            values -> values.withValue(set.name(), newValue),
+            set.isLocal() || set.name().equals(SessionParameters.READ_ONLY));
         yield set.commandTag();
       }
       case Statement.ResetAll _ -> {
+        boolean wasReadOnly = transaction.isReadOnly();
         transaction.changeParameters(_ -> initialParameters, false);
+        transaction.setReadOnly(wasReadOnly);
         yield "RESET";
       }
       case Statement.DiscardAll _ -> {

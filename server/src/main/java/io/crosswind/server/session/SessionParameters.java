@@ -24,8 +24,12 @@ import org.jspecify.annotations.Nullable;
  * The immutable values of a session's parameters, by lower-case name.
  *
  * @param values as SHOW prints them; a parameter that has no effect is absent until it is set
+ * @param accessModes the assigned values of {@link #READ_ONLY} and {@link #DEFAULT_READ_ONLY},
+ *     which SHOW always prints as on
  */
-public record SessionParameters(Map<String, String> values) {
+public record SessionParameters(Map<String, String> values, Map<String, String> accessModes) {
+  static final String READ_ONLY = "transaction_read_only";
+  static final String DEFAULT_READ_ONLY = "default_transaction_read_only";
   static final String NOTICES = "crosswind.notices";
   static final String SKIP_UNREACHABLE = "crosswind.skip_unreachable_partitions";
   static final String DISABLED_REWRITES = "crosswind.disabled_rewrites";
@@ -85,7 +89,8 @@ public record SessionParameters(Map<String, String> values) {
             .put(RANDOM_PLAN_SEED, "0")
             .put(FORCE_SWITCHES, "off")
             .put(ASSUMED_CONDITIONS, "")
-            .buildOrThrow());
+            .buildOrThrow(),
+        Map.of());
   }
 
   static String getDisplayName(String name) {
@@ -94,9 +99,20 @@ public record SessionParameters(Map<String, String> values) {
 
   /** Returns a copy with {@code name} changed, or removed if {@code value} is null. */
   SessionParameters withValue(String name, @Nullable String value) {
-    Map<String, String> changedValues = new HashMap<>(values);
+    Map<String, String> changedValues = new HashMap<>(isAccessMode(name) ? accessModes : values);
     changedValues.compute(name, (_, _) -> value);
-    return new SessionParameters(Map.copyOf(changedValues));
+    return isAccessMode(name)
+        ? new SessionParameters(values, Map.copyOf(changedValues))
+        : new SessionParameters(Map.copyOf(changedValues), accessModes);
+  }
+
+  /** Returns the argument of {@link #withValue} that restores {@code name}. */
+  @Nullable String findAssignedValue(String name) {
+    return (isAccessMode(name) ? accessModes : values).get(name);
+  }
+
+  private static boolean isAccessMode(String name) {
+    return name.equals(READ_ONLY) || name.equals(DEFAULT_READ_ONLY);
   }
 
   /** Returns the parameters that the protocol reports to the client, by display name. */

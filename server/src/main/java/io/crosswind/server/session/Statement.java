@@ -160,8 +160,12 @@ public sealed interface Statement {
   record Declare(SqlFragment query, String cursor, boolean isBinary, boolean isHeld)
       implements WithQuery {}
 
-  /** FETCH or MOVE, forward only. */
-  record Fetch(String cursor, long maxRowCount, boolean isMove) implements Statement {}
+  /**
+   * FETCH or MOVE, forward only. It first skips {@code offset} rows, which count from the cursor's
+   * start if {@code isAbsolute}.
+   */
+  record Fetch(String cursor, long maxRowCount, boolean isMove, long offset, boolean isAbsolute)
+      implements Statement {}
 
   /** Closes a cursor, or all if {@code cursor} is null. */
   record Close(@Nullable String cursor) implements StateChange {}
@@ -181,7 +185,8 @@ public sealed interface Statement {
 
   record ShowAll() implements Statement {}
 
-  record Begin(String commandTag) implements TransactionControl {}
+  /** {@code readOnly} is "on", "off" or null for the default. */
+  record Begin(String commandTag, @Nullable String readOnly) implements TransactionControl {}
 
   /** COMMIT or ROLLBACK. */
   record End(boolean isCommit, boolean isChained) implements TransactionControl {}

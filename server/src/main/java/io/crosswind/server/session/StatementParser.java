@@ -51,8 +51,7 @@ public final class StatementParser {
           "checkpoint",
           "load");
   private static final Set<String> UNSUPPORTED_KEYWORDS = Set.of("listen", "prepare", "execute");
-  private static final Set<String> BACKWARD_DIRECTIONS =
-      Set.of("prior", "first", "last", "absolute", "relative", "backward", "-");
+  private static final Set<String> BACKWARD_DIRECTIONS = Set.of("prior", "last", "backward", "-");
 
   private final SqlFragment text;
   private final TokenCursor tokens;
@@ -159,13 +158,11 @@ public final class StatementParser {
           }
           case "begin" -> {
             tokens.acceptAnyToken("work", "transaction");
-            validateTransactionModes();
-            yield new Statement.Begin("BEGIN");
+            yield new Statement.Begin("BEGIN", readTransactionModes());
           }
           case "start" -> {
             tokens.expectTokens("transaction");
-            validateTransactionModes();
-            yield new Statement.Begin("START TRANSACTION");
+            yield new Statement.Begin("START TRANSACTION", readTransactionModes());
           }
           case "commit", "end" -> parseEnd(true);
           case "rollback", "abort" -> parseEnd(false);
@@ -237,6 +234,11 @@ public final class StatementParser {
     if (!isLastToken && BACKWARD_DIRECTIONS.stream().anyMatch(tokens::isAt)) {
       throw createForwardOnlyError();
     }
+    boolean isAbsolute = !isLastToken && tokens.acceptAnyToken("absolute", "first");
+    boolean isSingleRow = isAbsolute || (!isLastToken && tokens.acceptTokens("relative"));
+    if (tokens.isAt("-")) {
+      throw createForwardOnlyError();
+    }
     long maxRowCount = 1;
     SqlToken next = tokens.peekToken(0);
     if (tokens.acceptTokens("all")) {
@@ -249,19 +251,31 @@ public final class StatementParser {
       }
     }
     tokens.acceptAnyToken("from", "in");
-    return new Statement.Fetch(tokens.readIdentifier(), maxRowCount, isMove);
+    return new Statement.Fetch(
+        tokens.readIdentifier(),
+        isSingleRow ? 1 : maxRowCount,
+        isMove,
+        isSingleRow ? maxRowCount - 1 : 0,
+        isAbsolute);
   }
 
-  private static QueryException createForwardOnlyError() {
+  static QueryException createForwardOnlyError() {
     return new QueryException(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward");
   }
 
   private Statement parseSet() {
-    if (tokens.acceptTokens("transaction")
+    boolean isForTransaction = tokens.acceptTokens("transaction");
+    if (isForTransaction
         || tokens.acceptTokens("session", "characteristics", "as", "transaction")) {
-      validateTransactionModes();
-      return new Statement.NoOperation("SET");
+      String readOnly = readTransactionModes();
+      return readOnly == null
+          ? new Statement.NoOperation("SET")
+          : new Statement.SetParameter(
+              isForTransaction ? SessionParameters.READ_ONLY : SessionParameters.DEFAULT_READ_ONLY,
+              readOnly,
+              isForTransaction,
+              "SET");
     }
     boolean isLocal = tokens.acceptTokens("local");
     if (!isLocal && !tokens.isAt("session", "authorization")) {
@@ -328,20 +342,25 @@ public final class StatementParser {
     return new Statement.NoOperation("DISCARD " + Ascii.toUpperCase(target));
   }
 
-  private void validateTransactionModes() {
+  /** Returns "on" for READ ONLY, "off" for READ WRITE, and null for neither. */
+  private @Nullable String readTransactionModes() {
+    String readOnly = null;
     while (!tokens.isAtEnd()) {
       if (tokens.acceptTokens("isolation", "level")) {
         ParameterRules.validateIsolationLevel(
             tokens.acceptTokens("serializable")
                 ? "serializable"
                 : tokens.readIdentifier() + " " + tokens.readIdentifier());
-      } else if (!tokens.acceptTokens("read", "only")
-          && !tokens.acceptTokens("read", "write")
-          && !tokens.acceptTokens("not", "deferrable")) {
+      } else if (tokens.acceptTokens("read", "only")) {
+        readOnly = "on";
+      } else if (tokens.acceptTokens("read", "write")) {
+        readOnly = "off";
+      } else if (!tokens.acceptTokens("not", "deferrable")) {
         tokens.expectTokens("deferrable");
       }
       tokens.acceptTokens(",");
     }
+    return readOnly;
   }
 
   private Statement parseEnd(boolean isCommit) {

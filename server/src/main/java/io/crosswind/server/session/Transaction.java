@@ -78,6 +78,22 @@ final class Transaction {
             values.views());
   }
 
+  /** Returns whether the client has made this transaction read-only. */
+  boolean isReadOnly() {
+    String readOnly = getParameters().findAssignedValue(SessionParameters.READ_ONLY);
+    return "on"
+        .equals(
+            readOnly == null
+                ? committed.effective().findAssignedValue(SessionParameters.DEFAULT_READ_ONLY)
+                : readOnly);
+  }
+
+  void setReadOnly(boolean isReadOnly) {
+    changeParameters(
+        parameters -> parameters.withValue(SessionParameters.READ_ONLY, isReadOnly ? "on" : "off"),
+        true);
+  }
+
   TemporaryTables getTables() {
     return values.tables();
   }
@@ -158,12 +174,15 @@ final class Transaction {
   /** Returns the command tag. */
   String executeControl(Statement.TransactionControl statement) {
     return switch (statement) {
-      case Statement.Begin(String commandTag) -> {
+      case Statement.Begin(String commandTag, String readOnly) -> {
         if (status != TransactionStatus.IDLE) {
           sendWarning(
               SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
         }
         status = TransactionStatus.IN_BLOCK;
+        if (readOnly != null) {
+          setReadOnly(readOnly.equals("on"));
+        }
         yield commandTag;
       }
       case Statement.End(boolean isCommit, boolean isChained) -> endBlock(isCommit, isChained);
@@ -199,7 +218,9 @@ final class Transaction {
       endTransaction(false);
     } else {
       status = TransactionStatus.FAILED;
+      boolean wasReadOnly = isReadOnly();
       values = savepoints.isEmpty() ? committed : savepoints.getLast().values();
+      setReadOnly(wasReadOnly);
     }
   }
 
@@ -211,7 +232,11 @@ final class Transaction {
     }
     boolean isCommitted = isCommit && status != TransactionStatus.FAILED;
     status = TransactionStatus.IDLE;
+    boolean wasReadOnly = isReadOnly();
     endTransaction(isCommitted);
+    if (isChained) {
+      setReadOnly(wasReadOnly);
+    }
     status = isChained ? TransactionStatus.IN_BLOCK : TransactionStatus.IDLE;
     return isCommitted ? "COMMIT" : "ROLLBACK";
   }

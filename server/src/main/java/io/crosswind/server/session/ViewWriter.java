@@ -41,6 +41,11 @@ record ViewWriter(
       Portal portal,
       Transaction transaction,
       CancellationToken cancellation) {
+    if (transaction.isReadOnly()) {
+      throw new QueryException(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "cannot execute %s in a read-only transaction".formatted(statement.command()));
+    }
     PendingViews pending = transaction.getViews();
     Map<String, SavedView> current = pending.applyTo(views.installLatestViews().views());
     transaction.changeViews(

@@ -14,6 +14,7 @@ import io.crosswind.server.session.Statement.RelationName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,11 @@ final class WriteParser {
           "bytea_output",
           "search_path",
           "application_name");
+
+  private static final Pattern ROLE_FUNCTION =
+      Pattern.compile(
+          "getpgusername|pg_has_role|has_((any_)?column|database|foreign_data_wrapper|function|language"
+              + "|largeobject|parameter|schema|sequence|server|table|tablespace|type)_privilege");
 
   private final SqlFragment text;
   private final TokenCursor tokens;
@@ -180,7 +186,8 @@ final class WriteParser {
     checkFunctions();
     checkParameterReads(conflictTokens);
     if (sourceTokens.stream().noneMatch(WriteParser::isQueryKeyword)
-        && !readsUnappliedParameter(sourceTokens)) {
+        && !readsUnappliedParameter(sourceTokens)
+        && sourceTokens.stream().noneMatch(WriteParser::isRoleFunction)) {
       return new Statement.ChangeTable("INSERT", table, text);
     }
     var _ = parseColumns(columns);
@@ -255,7 +262,19 @@ final class WriteParser {
     }
   }
 
+  private static boolean isRoleFunction(SqlToken token) {
+    return token.isIdentifier() && ROLE_FUNCTION.matcher(token.value()).matches();
+  }
+
   private static void checkParameterReads(List<SqlToken> allTokens) {
+    for (SqlToken token : allTokens) {
+      if (isRoleFunction(token)) {
+        throw new QueryException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "function %s is supported only in a query or the rows of an INSERT"
+                .formatted(token.value()));
+      }
+    }
     if (readsUnappliedParameter(allTokens)) {
       throw new QueryException(
           SqlState.FEATURE_NOT_SUPPORTED,

@@ -183,6 +183,18 @@ class ProtocolEquivalenceTest {
   }
 
   @Test
+  void movesAPortalWithBinaryRecords() throws IOException {
+    assertSameResponses(client -> {
+      client.runQuery("BEGIN");
+      client
+          .addParse("", "SELECT (id, name) FROM customers")
+          .addBind("pairs", "", true)
+          .synchronize();
+      return client.runQuery("MOVE FORWARD 2 pairs");
+    });
+  }
+
+  @Test
   void fetchesARecordOfATextCursorInBinaryFormat() throws IOException {
     assertSameBinaryRows(
         "FETCH pairs",

@@ -142,6 +142,38 @@ class UsersFileTest {
   }
 
   @Test
+  void neverWritesAFileThatItCannotRead() throws IOException {
+    Path file = writeUser(new User("a", false, List.of()));
+
+    assertThatThrownBy(() -> writeUser(new User(" ", false, List.of())))
+        .hasMessageContaining("name");
+    assertThat(UsersFile.readAccounts(file).users()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void givesANewIdentityToEachNameAddedToAFileOfAnEarlierRelease() throws IOException {
+    Files.writeString(
+        directory.resolve("users.yaml"),
+        "version: 2\nusers: [{name: kept, password: '%s'}]".formatted(VERIFIER.formatText()));
+    writeUser(new User("kept", true, List.of()));
+    var users = new UserDirectory(writeUser(new User("added", false, List.of())), Set::of);
+
+    assertThat(users.getUser("kept").getOwnerKey()).isEqualTo("kept");
+    assertThat(users.getUser("added").getOwnerKey()).isEqualTo("added:1");
+  }
+
+  @Test
+  void changesTheTargetOfASymbolicLink() throws IOException {
+    Path file = writeUser(new User("removed", false, List.of()));
+
+    UsersFile.updateAccounts(
+        Files.createSymbolicLink(directory.resolve("link.yaml"), file),
+        accounts -> accounts.users().clear());
+
+    assertThat(UsersFile.readAccounts(file).users()).isEmpty();
+  }
+
+  @Test
   void rejectsPasswordsThatSaslPrepMapsToNothing() {
     assertThat(List.of("", "\u00AD", "\u200B")).noneMatch(VERIFIER::matchesPassword);
   }

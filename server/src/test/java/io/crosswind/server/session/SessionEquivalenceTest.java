@@ -206,6 +206,23 @@ class SessionEquivalenceTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "these forms of a write are refused",
+      withExceptions = AssertionError.class)
+  void acceptsFurtherFormsOfWrites() throws SQLException {
+    matchesPostgres(
+        """
+        -- Writes of temporary tables.
+        CREATE TEMP TABLE t (a int, b int DEFAULT 7)
+        WITH w AS (SELECT 1) INSERT INTO t TABLE w
+        INSERT INTO t VALUES ((SELECT 1), DEFAULT)
+        CREATE INDEX t_a ON t (a)
+        DROP INDEX t_a
+        CREATE TEMP TABLE copied (LIKE orders INCLUDING ALL)
+        """);
+  }
+
+  @Test
   void storesAFloatBesideItsRoundedText() throws SQLException {
     matchesPostgres(
         """

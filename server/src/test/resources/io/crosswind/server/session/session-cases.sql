@@ -366,3 +366,58 @@ FETCH ALL FROM plain
 DECLARE books CURSOR FOR SELECT (id, '978-0-306-40615-7'::isbn13) FROM staff ORDER BY id
 FETCH ALL FROM books
 COMMIT
+
+-- A read-only transaction changes no view.
+CREATE VIEW guarded AS SELECT 1 AS value
+BEGIN READ ONLY
+RESET ALL
+COMMIT AND CHAIN
+DROP VIEW guarded -- 25006
+ROLLBACK
+BEGIN; SET TRANSACTION READ ONLY
+CREATE VIEW refused AS SELECT 1 -- 25006
+ROLLBACK
+SET transaction_read_only = on
+CREATE OR REPLACE VIEW guarded AS SELECT 2 AS value
+SET default_transaction_read_only = on
+CREATE OR REPLACE VIEW guarded AS SELECT 3 AS value -- 25006
+BEGIN READ WRITE; CREATE OR REPLACE VIEW guarded AS SELECT 4 AS value; COMMIT
+RESET default_transaction_read_only
+CREATE OR REPLACE VIEW guarded AS SELECT 5 AS value
+SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY
+DROP VIEW guarded -- 25006
+TABLE guarded
+DISCARD ALL
+DROP VIEW guarded
+
+-- A cursor moves forward to a relative or absolute position.
+BEGIN
+DECLARE ids NO SCROLL CURSOR FOR SELECT id FROM customers ORDER BY id
+FETCH FIRST FROM ids
+FETCH RELATIVE 2 ids
+MOVE ABSOLUTE 5 IN ids
+FETCH 2 ids
+FETCH ABSOLUTE 8 ids
+MOVE RELATIVE 3 ids
+FETCH ids
+FETCH ABSOLUTE 100 ids
+FETCH ABSOLUTE 2 ids -- 55000
+ROLLBACK
+
+-- Inserted values see the user's name and privileges.
+CREATE TEMP TABLE rights (name text, is_granted boolean)
+INSERT INTO rights VALUES (getpgusername(), has_table_privilege('orders', 'select'))
+TABLE rights
+
+-- The whole row of a temporary table has its field names.
+CREATE TEMP TABLE pairs AS SELECT 1 AS id, 'a' AS label
+SELECT to_json(pairs), row_to_json(pairs.*), (pairs).label, pairs FROM pairs
+SELECT json_agg(p) FROM pairs p JOIN customers USING (id)
+
+-- Byte escapes in SET, and a temporary table's enum under another path.
+SET search_path = E'\xc3\xa9', public
+SHOW search_path
+CREATE TEMP TABLE tiers AS SELECT tier FROM customers WHERE id = 3
+SET search_path = pg_catalog
+INSERT INTO tiers VALUES ('silver')
+SELECT * FROM tiers ORDER BY 1

@@ -1,0 +1,17 @@
+# Leads from the independent tests of the SQL clients
+
+Those with their own file are bug-clients-lead-*.md and bug-K42.md. "Run" names a test unless it is `SessionEquivalenceTest`.
+
+| Lead | Verdict | Checked |
+|---|---|---|
+| `DELETE ... WHERE ctid = ...` deletes another row. | Refused with 0A000. | Run |
+| A temporary table's enum fails after `SET search_path`; byte escapes in `SET` are encoded twice. | Both match PostgreSQL. | Run |
+| A temporary table's whole row has no field names. | It has them in JSON and field selection. Its type in a result was not checked. | Run |
+| `MOVE` fails on a portal with binary records. | Fixed: it has no result format. | Run: `ProtocolEquivalenceTest#movesAPortalWithBinaryRecords` |
+| `DROP VIEW` or `CREATE OR REPLACE VIEW` changes `public.v` under a path without `public`. | `ViewWriter` checks the path. | Read only |
+| Another user creates a view during its owner's uncommitted `DROP`. | The drop is invisible until its commit, which compares versions. | Read only |
+| An uncommitted view cancels catalog queries that only wait for a lock. | Waiting backends are excluded. | Read only |
+| A timeout or cancel does not end a `COPY FROM STDIN` that waits for data. | True, and unchanged. | Read only |
+| `COPY FROM` removes a UTF-8 byte order mark also under `ENCODING 'LATIN1'`. | True, and unchanged. | Read only |
+| `DROP TABLE IF EXISTS` of a view succeeds. | It drops nothing, and sends a notice. | Read only |
+| One client received nothing for 90 s under faults. | No statement or node was recorded. | Not tried |
