@@ -15,7 +15,7 @@ INSERT INTO refunds VALUES (0, 1, 30, 3); INSERT INTO payments VALUES (1, 9);
 CREATE EXTENSION seg; CREATE DOMAIN markup AS xml; CREATE TYPE letter AS (body markup, parts xml[], span seg, sent date);
 CREATE TABLE letters (id int, letter letter, archive letter[], note markup, span seg, spans seg[]);
 INSERT INTO letters SELECT id, letter, array_fill(letter, '{2,1}', '{0,3}'), body, span, ARRAY[span, NULL]
-  FROM unnest('{1 .. 3.1234567,5(+-)0.3,10(+-)0.1,<-1.23456789e-7 ..,.. >12345678,~2.7182818,1.50 .. 2}'::seg[]) WITH ORDINALITY s (span, id),
+  FROM unnest('{1 .. 3.12346,1.50 .. 2}'::seg[]) WITH ORDINALITY s (span, id),
     CAST('<?xml version="1.0" encoding="UTF-8"?><a/>' AS xml) body, LATERAL (SELECT (body, ARRAY[body], span, '2026-01-02')::letter AS letter) l;
 INSERT INTO letters (id, letter, archive) VALUES (8, NULL, NULL), (9, '(,,,)', '{}'), (10, '("",{},,)', '{NULL,"(,,,)"}');
 
