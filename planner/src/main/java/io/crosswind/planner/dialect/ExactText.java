@@ -20,35 +20,39 @@ import org.jspecify.annotations.Nullable;
 public record ExactText(Catalog catalog, @Nullable String segSchema) {
   private static final String SEG_TYPE = "public.seg";
 
-  /** The first argument is the array, the second an alias, and the third the text of its column. */
-  private static final String ARRAY_FORMAT =
-      """
-      pg_catalog.format(pg_catalog.array_fill('%%s'::pg_catalog.text, \
-      ARRAY(SELECT pg_catalog.array_length(%1$s, d.d) FROM pg_catalog.generate_series(1, pg_catalog.array_ndims(%1$s)) d), \
-      ARRAY(SELECT pg_catalog.array_lower(%1$s, d.d) FROM pg_catalog.generate_series(1, pg_catalog.array_ndims(%1$s)) d))::pg_catalog.text, \
-      VARIADIC ARRAY(SELECT pg_catalog.left(pg_catalog.substr(ARRAY[%3$s]::pg_catalog.text, 2), -1) \
-      FROM (SELECT pg_catalog.unnest(%1$s)) %2$s (element)))\
-      """;
+  /** {@code elementText} reads the column {@code element} of {@code alias}. */
+  private static String formatArray(String value, String alias, String elementText) {
+    return """
+    pg_catalog.format(pg_catalog.array_fill('%%s'::pg_catalog.text, \
+    ARRAY(SELECT pg_catalog.array_length(%1$s, d.d) FROM pg_catalog.generate_series(1, pg_catalog.array_ndims(%1$s)) d), \
+    ARRAY(SELECT pg_catalog.array_lower(%1$s, d.d) FROM pg_catalog.generate_series(1, pg_catalog.array_ndims(%1$s)) d))::pg_catalog.text, \
+    VARIADIC ARRAY(SELECT pg_catalog.left(pg_catalog.substr(ARRAY[%3$s]::pg_catalog.text, 2), -1) \
+    FROM (SELECT pg_catalog.unnest(%1$s)) %2$s (element)))\
+    """
+        .formatted(value, alias, elementText);
+  }
 
   /**
    * A {@code seg} also stores how many digits it prints. So a candidate must give the same bounds
    * and the same output: the first has the exact bounds, and the second a center and a deviation.
    */
-  private static final String SEG_FORMAT =
-      """
-      coalesce((SELECT candidate FROM (SELECT \
-      pg_catalog.string_agg(CASE WHEN pg_catalog.float4ne(digits::real, bound) \
-      THEN pg_catalog.replace(part, digits, bound::double precision::pg_catalog.text) ELSE part END, '..' ORDER BY ordinality), \
-      pg_catalog.textcat(pg_catalog.concat(pg_catalog.avg(digits::numeric), '(+-)'), \
-      pg_catalog.numeric_sub(pg_catalog.max(digits::numeric), pg_catalog.avg(digits::numeric))::pg_catalog.text) \
-      FROM ROWS FROM (pg_catalog.string_to_table(pg_catalog.concat(%1$s), '..'), \
-      pg_catalog.unnest(ARRAY[%2$s.seg_lower(%1$s), %2$s.seg_upper(%1$s)])) WITH ORDINALITY parts (part, bound), \
-      pg_catalog.substring(part, '-?[0-9][^ ]*') digits) forms (bounds, deviation), \
-      pg_catalog.unnest(ARRAY[bounds, deviation]) candidate, CAST(candidate AS %2$s.seg) parsed \
-      WHERE pg_catalog.float4eq(%2$s.seg_lower(parsed), %2$s.seg_lower(%1$s)) \
-      AND pg_catalog.float4eq(%2$s.seg_upper(parsed), %2$s.seg_upper(%1$s)) \
-      AND pg_catalog.texteq(pg_catalog.concat(parsed), pg_catalog.concat(%1$s)) LIMIT 1), pg_catalog.concat(%1$s))\
-      """;
+  private String formatSegment(String value) {
+    return """
+    coalesce((SELECT candidate FROM (SELECT \
+    pg_catalog.string_agg(CASE WHEN pg_catalog.float4ne(digits::real, bound) \
+    THEN pg_catalog.replace(part, digits, bound::double precision::pg_catalog.text) ELSE part END, '..' ORDER BY ordinality), \
+    pg_catalog.textcat(pg_catalog.concat(pg_catalog.avg(digits::numeric), '(+-)'), \
+    pg_catalog.numeric_sub(pg_catalog.max(digits::numeric), pg_catalog.avg(digits::numeric))::pg_catalog.text) \
+    FROM ROWS FROM (pg_catalog.string_to_table(pg_catalog.concat(%1$s), '..'), \
+    pg_catalog.unnest(ARRAY[%2$s.seg_lower(%1$s), %2$s.seg_upper(%1$s)])) WITH ORDINALITY parts (part, bound), \
+    pg_catalog.substring(part, '-?[0-9][^ ]*') digits) forms (bounds, deviation), \
+    pg_catalog.unnest(ARRAY[bounds, deviation]) candidate, CAST(candidate AS %2$s.seg) parsed \
+    WHERE pg_catalog.float4eq(%2$s.seg_lower(parsed), %2$s.seg_lower(%1$s)) \
+    AND pg_catalog.float4eq(%2$s.seg_upper(parsed), %2$s.seg_upper(%1$s)) \
+    AND pg_catalog.texteq(pg_catalog.concat(parsed), pg_catalog.concat(%1$s)) LIMIT 1), pg_catalog.concat(%1$s))\
+    """
+        .formatted(value, segSchema);
+  }
 
   /** Returns the writer for the private PostgreSQL. */
   public static ExactText createLocal(Catalog catalog) {
@@ -87,10 +91,10 @@ public record ExactText(Catalog catalog, @Nullable String segSchema) {
     if (Types.isArray(type)) {
       String alias = "array" + depth;
       text =
-          ARRAY_FORMAT.formatted(
+          formatArray(
               value, alias, formatValue(alias + ".element", Types.getElementType(type), depth + 1));
     } else if (members.isEmpty()) {
-      text = SEG_FORMAT.formatted(value, segSchema);
+      text = formatSegment(value);
     } else if (members.getFirst().name().isEmpty()) {
       return formatValue(value, members.getFirst().type(), depth);
     } else {
