@@ -10,8 +10,11 @@ with a time constant of ten minutes.
 
 **Fix.** Until a sample confirms the assumed rate, a link between nodes returns to its last measured one. Probes still retest it
 against the assumed rate. Applying this to paths from servers failed `ResultSamplerTest`, because their probes cannot refute a low
-rate. The scatter on fast, long links is unchanged.
+rate.
 
-**Test.** `LinkEstimatorTest.slowLinkKeepsItsMeasuredRateAfterIdleTimeAndRoundTripSteps`.
+On fast, long links, eight similar round trips made jitter look like a probe's time. The noise now also follows the last 32, up to three times
+the recent value. In five simulated hours the estimate stayed between 0.49 and 0.94 of the rate, against 0.07 to 1.02. Larger probes alone did not help.
+
+**Test.** `LinkEstimatorTest.slowLinkKeepsItsMeasuredRateAfterIdleTimeAndRoundTripSteps`, `isNeverOffThreefoldOnAFastLinkWithJitter`.
 
 **Cost.** Not measured; none is expected.

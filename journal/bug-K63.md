@@ -6,10 +6,10 @@
 
 **Cause.** The Bayes filter lets an estimate decay toward its baseline from the first second, and needs more samples for a step than the estimator that it replaced.
 
-**Fix.** `LinkEstimatorTest` has its original limits again, a probe budget of 0.6% and a recovered rate of 9 MB/s, and passes. The other two are not fixed. With the original limits, the results are 1.23 MB/s and a slowdown of 1.18 (limit 1.15). Meeting them means tuning the filter.
+**Fix.** `LinkEstimatorTest` has its original limits again, a probe budget of 0.6% and a recovered rate of 9 MB/s, and passes. So does `SiteMonitorTest`, since discarding a wrong core count also discards the slowdown derived from it. `ResultSamplerTest` still reads 1.23 MB/s. Episodes of 9 instead of 15 s met its second limit, but raised that value to 1.38.
 
 Three changes stay. `ClusterTest` resubmits a refused save, as a client must. The mechanism that `ClusterViewTest` checked no longer exists. `ShortFaultTest` waits for a gateway's return, which may end a snapshot under 1 s old; two runs of continuous short exports during a return had no failure.
 
-**Test.** `ResultSamplerTest.keepsALowRateForFourSecondsAndForgetsItInTenMore` and `SiteMonitorTest.forgetsAContradictedCoreCountWithinThreeProbes` have the original limits, and are expected to fail.
+**Test.** `ResultSamplerTest.keepsALowRateForFourSecondsAndForgetsItInTenMore` has the original limits, and is expected to fail.
 
 **Cost.** None.

@@ -79,6 +79,8 @@ public final class LoadEstimator {
     if (contradictsCoreCount && wasCoreCountContradicted) {
       coreCountBounds = new SampleWindow(CORE_SAMPLE_COUNT);
       isCoreCountConfirmed = false;
+      // The wrong count has made our own stages look like background load.
+      probedSlowdown.addStepHint(nowSeconds, 1);
     }
     wasCoreCountContradicted = contradictsCoreCount;
     // Beside background load the bound is far below the core count, and would displace better ones.

@@ -19,6 +19,10 @@ final class RoundTripFilter {
 
   private final SampleWindow samples = new SampleWindow(5);
   private final SampleWindow successiveDifferences = new SampleWindow(8);
+
+  /** A few similar samples must not make jitter look like a transfer's time. */
+  private final SampleWindow longTermDifferences = new SampleWindow(32);
+
   private double lastSample = Double.NaN;
   private double settledSeconds = Double.NaN;
   private double episodeSeconds = Double.NaN;
@@ -28,6 +32,7 @@ final class RoundTripFilter {
   boolean addSample(double seconds) {
     if (hasSample()) {
       successiveDifferences.addSample(Math.abs(seconds - lastSample));
+      longTermDifferences.addSample(Math.abs(seconds - lastSample));
     }
     lastSample = seconds;
     samples.addSample(seconds);
@@ -56,7 +61,10 @@ final class RoundTripFilter {
   }
 
   private double getJitterSeconds() {
-    return Math.max(MIN_NOISE_SECONDS, successiveDifferences.computeQuantile(0.75, 0));
+    double recentSeconds = successiveDifferences.computeQuantile(0.75, 0);
+    return Math.max(
+        MIN_NOISE_SECONDS,
+        Math.clamp(longTermDifferences.computeQuantile(0.9, 0), recentSeconds, 3 * recentSeconds));
   }
 
   boolean hasSample() {

@@ -10,7 +10,6 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.DoubleRange;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the sampler, the estimator and the scheduler of a link between nodes together. */
 class LinkEstimatorTest {
@@ -132,9 +131,6 @@ class LinkEstimatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "on a fast, long link, the jitter lasts as long as a probe",
-      withExceptions = AssertionError.class)
   void isNeverOffThreefoldOnAFastLinkWithJitter() {
     var link = new TestLink(1);
     link.bytesPerSecond = 25e6;

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SiteMonitorTest {
   private static final Quantity SECONDS = Quantity.Kind.STARTUP_SECONDS.of(7);
@@ -104,21 +103,9 @@ class SiteMonitorTest {
 
   @Test
   void forgetsCoreCountThatOwnStagesContradict() {
-    checkCoreCountIsForgotten(6);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the slowdown is still 18% too high after three probes",
-      withExceptions = AssertionError.class)
-  void forgetsAContradictedCoreCountWithinThreeProbes() {
-    checkCoreCountIsForgotten(3);
-  }
-
-  private void checkCoreCountIsForgotten(int probeCount) {
     site.recordBusyCount(nowSeconds, LoadProber.ProbeKind.ACTIVITY, 0);
     recordProbes(1, 3, 10);
-    recordProbes(3, 2, probeCount);
+    recordProbes(3, 2, 3);
 
     assertThat(getLoad().coreCount()).isEqualTo(1);
     assertThat(getLoad().computeSlowdown(1)).isCloseTo(1, withinPercentage(15));
