@@ -39,7 +39,7 @@ class EstimateCalibratorTest {
   @Test
   void keepsOverheadOfShortQueriesOutOfLongOnes() {
     var longPrediction = new Prediction(20, 22, 0, 20, Map.of());
-    assertThat(calibrator.estimateQuery(nowSeconds, longPrediction, 0, false).seconds())
+    assertThat(calibrator.estimateQuery(nowSeconds, longPrediction, 0).seconds())
         .isCloseTo(20, withinPercentage(1));
   }
 
@@ -47,7 +47,16 @@ class EstimateCalibratorTest {
   void ignoresTimeOfFirstCommit() {
     var newCalibrator = new EstimateCalibrator();
     newCalibrator.recordCommit(1.1);
-    assertThat(newCalibrator.estimateQuery(0, PREDICTION, 0, false).seconds()).isLessThan(0.25);
+    assertThat(newCalibrator.estimateQuery(0, PREDICTION, 0).seconds()).isLessThan(0.25);
+  }
+
+  @Test
+  void includesTheFinalCommit() {
+    var newCalibrator = new EstimateCalibrator();
+    newCalibrator.recordCommit(0.18);
+    newCalibrator.recordCommit(0.18);
+    assertThat(newCalibrator.estimateQuery(0, PREDICTION, 0).seconds())
+        .isCloseTo(0.38, withinPercentage(2));
   }
 
   @Test
@@ -73,8 +82,7 @@ class EstimateCalibratorTest {
   /** Each query has its own planning time, as real ones do. */
   private QueryEstimate startQuery() {
     nowSeconds += 0.005;
-    QueryEstimate estimate =
-        calibrator.estimateQuery(nowSeconds, PREDICTION, nowSeconds * 1e-6, false);
+    QueryEstimate estimate = calibrator.estimateQuery(nowSeconds, PREDICTION, nowSeconds * 1e-6);
     calibrator.recordStart(nowSeconds, estimate);
     return estimate;
   }

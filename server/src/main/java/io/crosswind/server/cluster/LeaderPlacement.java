@@ -57,15 +57,18 @@ final class LeaderPlacement {
         .map(Map.Entry::getKey);
   }
 
+  static int computeMajorityRttMillis(Map<String, Integer> rttMillis, Set<String> voters) {
+    return voters.stream()
+        .mapToInt(voter -> rttMillis.getOrDefault(voter, Integer.MAX_VALUE))
+        .sorted()
+        .skip(voters.size() / 2)
+        .findFirst()
+        .orElseThrow();
+  }
+
   private static double predictSaveMillis(
       Map<String, Integer> rttMillis, Set<String> voters, Map<String, Double> weights) {
-    double majorityMillis =
-        voters.stream()
-            .mapToInt(voter -> rttMillis.getOrDefault(voter, Integer.MAX_VALUE))
-            .sorted()
-            .skip(voters.size() / 2)
-            .findFirst()
-            .orElseThrow();
+    double majorityMillis = computeMajorityRttMillis(rttMillis, voters);
     double totalMillis = 0;
     double totalWeight = 0;
     for (Map.Entry<String, Double> origin : weights.entrySet()) {

@@ -63,6 +63,9 @@ public interface QueryLog {
   /** Returns whether a leader is known, so that a save is expected to succeed. */
   boolean hasQuorum();
 
+  /** Returns a lower bound of the time of a commit from this node; 0 if a round trip is unknown. */
+  long computeMinCommitMillis();
+
   /** Lists the configured and the reachable voters, for a message. */
   String describeQuorum();
 

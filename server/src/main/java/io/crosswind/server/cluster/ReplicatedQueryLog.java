@@ -252,6 +252,20 @@ final class ReplicatedQueryLog implements QueryLog {
   }
 
   @Override
+  public long computeMinCommitMillis() {
+    long millis =
+        membership
+            .findLeader()
+            .flatMap(membership::findStatus)
+            .map(leader ->
+                (long) leader.nodeRttMillis().getOrDefault(membership.getLocalNode(), 0)
+                    + LeaderPlacement.computeMajorityRttMillis(
+                        leader.nodeRttMillis(), leader.role().activeVoters()))
+            .orElse(0L);
+    return millis < Integer.MAX_VALUE ? millis : 0;
+  }
+
+  @Override
   public String describeQuorum() {
     List<String> voters = membership.listConfiguredVoters();
     List<String> reachable = voters.stream().filter(membership::isAlive).toList();

@@ -205,8 +205,7 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   public synchronized QueryEstimate estimateQuery(
       Plan plan, Prediction prediction, double elapsedSeconds, boolean isStored) {
     tickTimer.recordActivity();
-    return calibrator.estimateQuery(
-        MonotonicClock.readSeconds(), prediction, elapsedSeconds, isStored);
+    return calibrator.estimateQuery(MonotonicClock.readSeconds(), prediction, elapsedSeconds);
   }
 
   @Override

@@ -37,7 +37,6 @@ public interface Telemetry {
    * Returns the estimate to acknowledge.
    *
    * @param elapsedSeconds the time since the query arrived
-   * @param isStored whether the result is written to the result store before the query ends
    */
   QueryEstimate estimateQuery(
       Plan plan, Prediction prediction, double elapsedSeconds, boolean isStored);

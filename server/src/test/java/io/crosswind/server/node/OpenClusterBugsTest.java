@@ -18,7 +18,6 @@ import java.util.concurrent.FutureTask;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shows the known issues that need running nodes. */
 class OpenClusterBugsTest {
@@ -111,9 +110,6 @@ class OpenClusterBugsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "actual_ms is fixed before the commit that the client waits for",
-      withExceptions = AssertionError.class)
   void actualTimeIncludesTheFinalCommit() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(2);
         Connection connection = cluster.connect(0, "root");

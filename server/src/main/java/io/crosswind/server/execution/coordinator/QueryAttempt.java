@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ final class QueryAttempt {
   private boolean hasLostNode;
   private volatile boolean hasClientPaused;
   private volatile boolean isOutcomeCommitted;
+  private volatile @Nullable Long deliveryMillis;
   private volatile @Nullable Outcome outcome;
 
   private record Outcome(QueryState state, @Nullable QueryError error, long actualMillis) {}
@@ -225,6 +227,7 @@ final class QueryAttempt {
     if (!isOutcomeCommitted) {
       throw new QueryException(SupersessionMonitor.SUPERSEDED);
     }
+    deliveryMillis = getElapsedMillis();
   }
 
   void succeedInline(ResultPage result) {
@@ -271,7 +274,7 @@ final class QueryAttempt {
         savedReport.attempt(),
         savedReport.estimatedMs(),
         savedReport.estimatedP90Ms(),
-        end == null ? null : end.actualMillis(),
+        end == null ? null : Objects.requireNonNullElse(deliveryMillis, end.actualMillis()),
         rowCount,
         end == null ? null : end.error(),
         summary.snapshots(),
@@ -350,7 +353,12 @@ final class QueryAttempt {
     if (outcome != null) {
       return false;
     }
-    outcome = new Outcome(state, error, getElapsedMillis());
+    // A SQL client also waits for the commit of the report, which the report cannot measure.
+    long commitMillis =
+        error == null && context.storedAttempt() == 0
+            ? services.queryLog().computeMinCommitMillis()
+            : 0;
+    outcome = new Outcome(state, error, getElapsedMillis() + commitMillis);
     if (timeout != null) {
       timeout.close();
     }
