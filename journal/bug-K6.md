@@ -8,8 +8,8 @@
 
 **Fix.** Each execution asks the primary of every proven partition for its definition hash, on the gateway's control connection,
 and releases no row before the answers. All are asked, because keys, limits and switches also skip partitions at run time. Equal
-requests within 10 ms are shared. One case remains: a source that is unreachable, or has had no gateway for 4 s, keeps its last
-proof, since its outage must not fail other regions' queries. `trust_values` asks nothing.
+requests within 10 ms are shared. One case remains: a source that is unreachable keeps its last
+proof, since its outage must not fail other regions' queries. `trust_values` asks nothing. bug-history-35.md completes this fix.
 
 **Test.** `StaleCatalogTest.partitionIsNotSkippedByADroppedConstraint`.
 

@@ -7,7 +7,7 @@
 **Cause.** Since the fix of K6 they waited for the silent gateway, its successor, and that node's first connection.
 
 **Fix.** Once the gateway has failed, a proof is awaited for 4 s in all, and the source then counts as unreachable. Less would not
-outlast the detection of a paused gateway, whose source is healthy.
+outlast the detection of a paused gateway, whose source is healthy. Even 4 s did not always (bug-history-35.md).
 
 **Test.** `CatalogServiceTest.proofIsNotAwaitedLongWhileItsSourceHasNoGateway`.
 

@@ -18,9 +18,11 @@ import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.source.PartitionProof;
 import io.crosswind.server.source.SourceGateway;
 import io.crosswind.server.source.SourceIdentity;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,6 +48,11 @@ public final class SourceProbe {
   /** The same for a proof, which delays the queries of other regions. */
   private static final Duration PROOF_FAILOVER_TIMEOUT = Duration.ofSeconds(4);
 
+  /** Replaces {@link #PROOF_FAILOVER_TIMEOUT} if the source answers a ping from any node. */
+  private static final Duration REACHABLE_FAILOVER_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final Duration PING_DELAY = Duration.ofSeconds(2);
+  private static final Duration PING_TIMEOUT = PROOF_FAILOVER_TIMEOUT.minus(PING_DELAY);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration IMPORT_CONNECTION_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
@@ -58,6 +66,9 @@ public final class SourceProbe {
 
   /** {@code change} is null if the tables are as the caller assumes, or cannot be read. */
   public record Response(boolean isReachable, @Nullable QueryError change) {}
+
+  /** Asks any node whether {@code server} answers it. */
+  public record PingRequest(String server) {}
 
   private final Membership membership;
   private final Exchange exchange;
@@ -80,6 +91,11 @@ public final class SourceProbe {
     this.checksBySource = checksBySource;
     hashReads = new SharedReads<>(this::detectChange);
     exchange.registerCallHandler(Request.class, (_, request) -> serveRequest(request));
+    SharedReads<String, Boolean> pings =
+        new SharedReads<>(server -> gateway.pingServer(server, PING_TIMEOUT));
+    exchange.registerCallHandler(
+        PingRequest.class,
+        (_, request) -> new Response(pings.requestRead(request.server()).join(), null));
   }
 
   /** Returns, by source, the partitions of {@code tables} whose values a constraint proves. */
@@ -103,7 +119,33 @@ public final class SourceProbe {
                     Collectors.toList())));
   }
 
-  /** Returns the server's answer to a request that is sent after this call. */
+  /**
+   * Returns at least one proof for each of {@code tables}, which are partitions at {@code source}.
+   */
+  public List<PartitionProof> listProofs(String source, List<TableVersion> tables) {
+    List<PartitionCheck> checks = checksBySource.apply(source);
+    List<PartitionProof> proofs = new ArrayList<>();
+    for (TableVersion table : tables) {
+      List<PartitionProof> tableProofs =
+          checks.stream()
+              .filter(check ->
+                  check.isProven()
+                      && check.declaration().table().equals(table.name())
+                      && check.declaration().definitionHash() == table.definitionHash())
+              .map(check ->
+                  new PartitionProof(
+                      table, check.declaration().listIdentifiers(), check.dependencyHash()))
+              .toList();
+      proofs.addAll(
+          tableProofs.isEmpty() ? List.of(new PartitionProof(table, List.of(), 0)) : tableProofs);
+    }
+    return proofs;
+  }
+
+  /**
+   * Returns the server's answer to a request that is sent after this call. A request with tables
+   * fails if the server is reachable and gets no gateway.
+   */
   public CompletableFuture<Response> sendRequest(Request request) {
     return unsentRequests.computeIfAbsent(
         request,
@@ -115,7 +157,18 @@ public final class SourceProbe {
                   }
                   recentRequests.put(request, true);
                   unsentRequests.remove(request);
-                  return callGateway(request);
+                  CompletableFuture<Boolean> ping =
+                      CompletableFuture.supplyAsync(
+                          () -> !request.tables().isEmpty() && pingFromLiveNodes(request.server()),
+                          CompletableFuture.delayedExecutor(
+                              PING_DELAY.toMillis(),
+                              TimeUnit.MILLISECONDS,
+                              Thread::startVirtualThread));
+                  try {
+                    return callGateway(request, ping);
+                  } finally {
+                    ping.cancel(false);
+                  }
                 },
                 Thread::startVirtualThread));
   }
@@ -138,7 +191,22 @@ public final class SourceProbe {
     return responses.stream().anyMatch(response -> response.join().isReachable());
   }
 
-  private Response callGateway(Request request) {
+  private boolean pingFromLiveNodes(String server) {
+    List<CompletableFuture<Boolean>> answers =
+        membership.listNodes().stream()
+            .filter(node -> membership.isAlive(node.id()))
+            .map(node ->
+                exchange
+                    .call(node.id(), new PingRequest(server), Response.class, PING_TIMEOUT)
+                    .thenApply(Response::isReachable)
+                    .exceptionally(_ -> false))
+            .toList();
+    return answers.stream().anyMatch(CompletableFuture::join);
+  }
+
+  /** {@code ping} distinguishes a failed gateway from an outage that includes the server. */
+  private Response callGateway(Request request, CompletableFuture<Boolean> ping) {
+    boolean isServerReachable = false;
     Optional<String> firstGateway = membership.findGateway(request.server());
     // One attempt counts for at most its timeout, so that a pause of this node does not end the
     // wait.
@@ -146,12 +214,20 @@ public final class SourceProbe {
       long startNanos = System.nanoTime();
       Optional<String> currentGateway = membership.findGateway(request.server());
       boolean hasGatewayFailed = currentGateway.isEmpty() || !currentGateway.equals(firstGateway);
+      boolean isProofFailover = hasGatewayFailed && !request.tables().isEmpty();
+      if (isProofFailover && waitNanos >= PROOF_FAILOVER_TIMEOUT.toNanos()) {
+        isServerReachable = ping.join();
+      }
+      Duration timeout = isProofFailover ? PROOF_FAILOVER_TIMEOUT : GATEWAY_TIMEOUT;
       Duration remaining =
-          (hasGatewayFailed && !request.tables().isEmpty()
-                  ? PROOF_FAILOVER_TIMEOUT
-                  : GATEWAY_TIMEOUT)
-              .minusNanos(waitNanos);
+          (isServerReachable ? REACHABLE_FAILOVER_TIMEOUT : timeout).minusNanos(waitNanos);
       if (!remaining.isPositive()) {
+        if (isServerReachable && currentGateway.isEmpty()) {
+          throw new QueryException(
+              SqlState.CONNECTION_FAILURE,
+              "source \"%s\" has had no gateway for %d s, so the constraints of its partitions cannot be confirmed"
+                  .formatted(request.source(), REACHABLE_FAILOVER_TIMEOUT.toSeconds()));
+        }
         return new Response(false, null);
       }
       Duration callTimeout = Collections.min(List.of(remaining, CALL_TIMEOUT));
@@ -210,22 +286,14 @@ public final class SourceProbe {
    * every connection that its import could use, and the change has left its proofs intact.
    */
   private boolean canDeferImport(Request request, TableVersion table) {
-    List<PartitionCheck> proofs =
-        checksBySource.apply(request.source()).stream()
-            .filter(check ->
-                check.isProven()
-                    && check.declaration().table().equals(table.name())
-                    && check.declaration().definitionHash() == table.definitionHash())
-            .toList();
-
-    return !proofs.isEmpty()
+    List<PartitionProof> proofs = listProofs(request.source(), List.of(table));
+    return proofs.stream().allMatch(proof -> proof.dependencyHash() != 0)
         && !hasImportConnection(request.server())
         && proofs.stream()
             .allMatch(proof ->
-                proof.dependencyHash() != 0
-                    && proof.dependencyHash()
-                        == gateway.readDependencyHash(
-                            request.server(), table.name(), proof.declaration().listIdentifiers()));
+                proof.dependencyHash()
+                    == gateway.readDependencyHash(
+                        request.server(), table.name(), proof.columnNames()));
   }
 
   private boolean hasImportConnection(String server) {

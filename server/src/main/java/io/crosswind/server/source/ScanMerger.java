@@ -56,6 +56,7 @@ final class ScanMerger {
       List<ValueType> columnTypes,
       List<ValueType> binaryColumnTypes,
       List<TableVersion> tables,
+      List<PartitionProof> proofs,
       SessionSettings settings,
       List<String> range) {}
 
@@ -99,6 +100,7 @@ final class ScanMerger {
               scan.columnTypes(),
               statement.columnTypes(),
               statement.tables(),
+              statement.proofs(),
               statement.settings(),
               statement.range());
       registration =

@@ -90,6 +90,17 @@ public final class SourceGateway implements AutoCloseable {
    */
   public List<Long> readDefinitionHashes(String serverName, List<TableVersion> tables) {
     OwnedServer server = getServer(serverName);
+    if (!server.hasConnectionFailed()) {
+      try {
+        return readDefinitionHashes(server, tables);
+      } catch (QueryException _) {
+        // A first failure is no evidence of an outage: a backend may have been terminated.
+      }
+    }
+    return readDefinitionHashes(server, tables);
+  }
+
+  private List<Long> readDefinitionHashes(OwnedServer server, List<TableVersion> tables) {
     return nameSourceInErrors(
         server,
         () -> {
@@ -115,6 +126,12 @@ public final class SourceGateway implements AutoCloseable {
             }
           }
         });
+  }
+
+  /** See {@link SourceDriver#pingServer}. This node need not be the server's gateway. */
+  public boolean pingServer(String serverName, Duration timeout) {
+    return getConfig().listServers().stream()
+        .anyMatch(server -> server.name().equals(serverName) && driver.pingServer(server, timeout));
   }
 
   /** See {@link TableInspector#readDependencyHash}. It needs no slot. */

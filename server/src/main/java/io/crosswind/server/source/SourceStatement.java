@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param columnTypes the types of the columns to read in binary; empty to read text
  * @param keyedScan null unless the statement may be merged with others
  * @param partitions those of a chunked parent table, once they are known; otherwise empty
+ * @param proofs those of the partitions that the query may skip, to verify in the snapshot
  */
 public record SourceStatement(
     String sql,
@@ -50,7 +51,8 @@ public record SourceStatement(
     List<String> range,
     List<ValueType> columnTypes,
     @Nullable KeyedScan keyedScan,
-    List<ScannedPartition> partitions) {
+    List<ScannedPartition> partitions,
+    List<PartitionProof> proofs) {
   /** Creates a statement that is not chunked, and whose page reads are unknown. */
   public SourceStatement(
       String sql,
@@ -79,6 +81,7 @@ public record SourceStatement(
         List.of(),
         List.of(),
         null,
+        List.of(),
         List.of());
   }
 
@@ -96,6 +99,10 @@ public record SourceStatement(
 
   public SourceStatement withKeyedScan(@Nullable KeyedScan newKeyedScan) {
     return copyWith(copy -> copy.keyedScan = newKeyedScan);
+  }
+
+  public SourceStatement withProofs(List<PartitionProof> newProofs) {
+    return copyWith(copy -> copy.proofs = newProofs);
   }
 
   public long countInputBytes() {
@@ -243,7 +250,8 @@ public record SourceStatement(
         copy.range,
         copy.columnTypes,
         copy.keyedScan,
-        copy.partitions);
+        copy.partitions,
+        copy.proofs);
   }
 
   /** The components that a derived statement may change. */
@@ -251,6 +259,7 @@ public record SourceStatement(
     String sql;
     List<TableVersion> tables;
     List<ScannedPartition> partitions;
+    List<PartitionProof> proofs;
     List<Input> inputs;
     double expectedIdleSeconds;
     double expectedByteCount;
@@ -265,6 +274,7 @@ public record SourceStatement(
       sql = original.sql;
       tables = original.tables;
       partitions = original.partitions;
+      proofs = original.proofs;
       inputs = original.inputs;
       expectedIdleSeconds = original.expectedIdleSeconds;
       expectedByteCount = original.expectedByteCount;

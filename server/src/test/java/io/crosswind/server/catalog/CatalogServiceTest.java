@@ -1,17 +1,20 @@
 package io.crosswind.server.catalog;
 
 import static io.crosswind.server.postgres.TestPostgres.waitUntil;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.platform.commons.support.ReflectionSupport.invokeMethod;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.reflect.Reflection;
 import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SessionSettings;
-import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
@@ -25,7 +28,10 @@ import io.crosswind.server.exchange.TcpExchange;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.postgres.TestPostgres;
 import io.crosswind.server.source.FakeMembership;
+import io.crosswind.server.source.ServerSession;
+import io.crosswind.server.source.SourceDriver;
 import io.crosswind.server.source.SourceGateway;
+import io.crosswind.server.source.SourceIdentity;
 import io.crosswind.server.source.postgresql.PostgresDriver;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -39,6 +45,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -323,20 +332,98 @@ class CatalogServiceTest {
 
   @Test
   void proofIsNotAwaitedLongWhileItsSourceHasNoGateway() throws Exception {
+    try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      ClusterConfig config =
+          TestConfigs.createConfig(
+              directory,
+              2,
+              "sources: [{name: a, region: r0, url: 'postgresql://reader@127.0.0.1:%d/a'}]\n"
+                  .formatted(silent.getLocalPort()));
+      SourceProbe probe =
+          startNode(config, "n1", createMembership(config, () -> false)).getSourceProbe();
+      assertThat(probe.sendRequest(createStaleRequest(config)).get(8, TimeUnit.SECONDS))
+          .isEqualTo(new SourceProbe.Response(false, null));
+    }
+  }
+
+  @Test
+  void proofOfAReachableSourceIsAwaitedUntilItHasAGateway() throws Exception {
     ClusterConfig config = createConfig("b", TABLES);
-    var membership = new FakeMembership(config, "n1", "n0", 1);
-    Membership withoutGateways =
+    var hasGateway = new AtomicBoolean();
+    startNode(config, "n0");
+    CompletableFuture<SourceProbe.Response> response =
+        startNode(config, "n1", createMembership(config, hasGateway::get))
+            .getSourceProbe()
+            .sendRequest(createStaleRequest(config));
+    Thread.sleep(7_500);
+    hasGateway.set(true);
+    assertThat(response.get().change())
+        .isNotNull()
+        .extracting(QueryError::kind)
+        .isEqualTo(QueryError.Kind.SCHEMA_CHANGED);
+  }
+
+  @Test
+  void proofOfAReachableSourceFailsWithoutAGateway() throws Exception {
+    ClusterConfig config = createConfig("b", TABLES);
+    SourceProbe probe =
+        startNode(config, "n1", createMembership(config, () -> false)).getSourceProbe();
+    assertThatThrownBy(probe.sendRequest(createStaleRequest(config))::join)
+        .hasMessageContaining("source \"a\" has had no gateway");
+  }
+
+  @Test
+  void proofIsReadAgainAfterConnectionFailures() throws Exception {
+    ClusterConfig config = createConfig("b", TABLES);
+    var driver = new PostgresDriver(_ -> null);
+    var readCount = new AtomicInteger();
+    var hasLoginFailed = new AtomicBoolean();
+    SourceDriver failingDriver =
         Reflection.newProxy(
-            Membership.class,
-            (_, method, arguments) ->
-                method.getName().equals("findGateway")
-                    ? Optional.empty()
-                    : method.invoke(membership, arguments));
-    SourceProbe probe = startNode(config, "n1", withoutGateways).getSourceProbe();
-    var request =
-        new SourceProbe.Request(
-            "a", "a", new SourceProfile.Identity("", "", 0), List.of(new TableVersion(ORDERS, 1)));
-    assertThat(probe.sendRequest(request).get(8, TimeUnit.SECONDS).isReachable()).isFalse();
+            SourceDriver.class,
+            (_, method, arguments) -> {
+              if (method.getReturnType() != ServerSession.class) {
+                return invokeMethod(method, driver, arguments);
+              }
+              if (readCount.get() == 1 && !hasLoginFailed.getAndSet(true)) {
+                throw new QueryException(SqlState.CONNECTION_FAILURE, "connection reset");
+              }
+              var session = (ServerSession) invokeMethod(method, driver, arguments);
+              return Reflection.newProxy(
+                  ServerSession.class,
+                  (_, sessionMethod, sessionArguments) -> {
+                    if (sessionMethod.getName().equals("readDefinitionHashes")
+                        && readCount.incrementAndGet() <= 2) {
+                      session.close();
+                    }
+                    return invokeMethod(sessionMethod, session, sessionArguments);
+                  });
+            });
+    CatalogService service =
+        startNode(config, "n0", new FakeMembership(config, "n0", "n0", 1), failingDriver);
+    waitUntil(service::isLoaded);
+    assertThat(service.getSourceProbe().sendRequest(createStaleRequest(config)).get().change())
+        .isNotNull();
+  }
+
+  /** Returns a request with a definition hash that the table does not have. */
+  private static SourceProbe.Request createStaleRequest(ClusterConfig config) {
+    return new SourceProbe.Request(
+        "a",
+        "a",
+        requireNonNull(SourceIdentity.mapIdentities(config).get("a")),
+        List.of(new TableVersion(ORDERS, 1)));
+  }
+
+  /** Returns the membership of n1, in which n0 is the gateway while {@code hasGateway} is true. */
+  private static Membership createMembership(ClusterConfig config, BooleanSupplier hasGateway) {
+    var membership = new FakeMembership(config, "n1", "n0", 1);
+    return Reflection.newProxy(
+        Membership.class,
+        (_, method, arguments) ->
+            method.getName().equals("findGateway") && !hasGateway.getAsBoolean()
+                ? Optional.empty()
+                : method.invoke(membership, arguments));
   }
 
   @Test
@@ -432,6 +519,11 @@ class CatalogServiceTest {
   }
 
   private CatalogService startNode(ClusterConfig config, String node, Membership membership) {
+    return startNode(config, node, membership, new PostgresDriver(_ -> null));
+  }
+
+  private CatalogService startNode(
+      ClusterConfig config, String node, Membership membership, SourceDriver driver) {
     var exchange = new TcpExchange(config, node);
 
     var gateway =
@@ -439,7 +531,7 @@ class CatalogServiceTest {
             config,
             membership,
             exchange,
-            new PostgresDriver(_ -> null),
+            driver,
             new SpoolFactory(directory.resolve(node + "-spill"), 1 << 20, 1 << 20),
             directory.resolve(node + "-lag-proofs.json"));
     var service =

@@ -9,6 +9,7 @@ import io.crosswind.server.execution.worker.Assignment;
 import io.crosswind.server.execution.worker.StageAssumptions;
 import io.crosswind.server.execution.worker.StageOffer;
 import io.crosswind.server.query.SnapshotReport;
+import io.crosswind.server.source.PartitionProof;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -45,10 +46,13 @@ record AdoptableStages(Map<Long, Run> runs, Set<Site> closedSites) {
   /**
    * Selects from the execution with the most work done, under the definitions in {@code catalog}.
    */
-  static AdoptableStages selectFromOffers(Collection<StageOffer> offers, Catalog catalog) {
+  static AdoptableStages selectFromOffers(
+      Collection<StageOffer> offers,
+      Catalog catalog,
+      Map<String, List<PartitionProof>> proofsBySource) {
     Map<Long, Run> runs =
         offers.stream().collect(Collectors.groupingBy(StageOffer::executionId)).values().stream()
-            .map(executionOffers -> selectRuns(executionOffers, catalog))
+            .map(executionOffers -> selectRuns(executionOffers, catalog, proofsBySource))
             .max(Comparator.comparingDouble(AdoptableStages::sumExecutionSeconds))
             .orElse(Map.of());
     return new AdoptableStages(
@@ -69,7 +73,10 @@ record AdoptableStages(Map<Long, Run> runs, Set<Site> closedSites) {
     return new ExecutionProgress(stages, generations, closedSites, Set.of());
   }
 
-  private static Map<Long, Run> selectRuns(List<StageOffer> executionOffers, Catalog catalog) {
+  private static Map<Long, Run> selectRuns(
+      List<StageOffer> executionOffers,
+      Catalog catalog,
+      Map<String, List<PartitionProof>> proofsBySource) {
     // A producer's number is lower than its consumer's.
     Map<Integer, StageOffer.OfferedStage> offeredStages = new TreeMap<>();
     Map<Site, SnapshotReport> snapshots = new HashMap<>();
@@ -84,6 +91,7 @@ record AdoptableStages(Map<Long, Run> runs, Set<Site> closedSites) {
       Stage stage = task.stage();
       if (finishedNumbers.containsAll(task.producerNumbers())
           && task.assumptions().equals(StageAssumptions.create(stage, catalog))
+          && task.proofs().containsAll(StageEntry.listProofs(stage, proofsBySource))
           && task.tableVersions().equals(StageEntry.listTableVersions(stage, catalog))) {
         var id = new Assignment.RunId(executionOffers.getFirst().executionId(), number);
         runs.put(stage.id(), new Run(id, stage, offered.progress(), snapshots.get(stage.site())));

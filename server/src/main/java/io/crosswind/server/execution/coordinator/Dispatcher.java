@@ -8,6 +8,7 @@ import io.crosswind.server.exchange.Transmission;
 import io.crosswind.server.execution.worker.Assignment;
 import io.crosswind.server.execution.worker.Release;
 import io.crosswind.server.execution.worker.WorkerReport;
+import io.crosswind.server.source.PartitionProof;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,6 +42,7 @@ final class Dispatcher {
 
   private final long executionId;
   private final Assignment.QueryContext context;
+  private final Map<String, List<PartitionProof>> proofsBySource;
   private final CoordinatorServices services;
   private final ReportRouter reportRouter;
   private final String localNode;
@@ -76,11 +78,13 @@ final class Dispatcher {
   Dispatcher(
       long executionId,
       Assignment.QueryContext context,
+      Map<String, List<PartitionProof>> proofsBySource,
       CoordinatorServices services,
       ReportRouter reportRouter) {
     this.reportRouter = reportRouter;
     this.executionId = executionId;
     this.context = context;
+    this.proofsBySource = proofsBySource;
     this.services = services;
     localNode = services.membership().getLocalNode();
   }
@@ -96,7 +100,7 @@ final class Dispatcher {
         .forEach(entry ->
             stagesByNode
                 .computeIfAbsent(entry.stage.site().node(), _ -> new ArrayList<>())
-                .add(entry.toTask(catalog, isPlanForced)));
+                .add(entry.toTask(catalog, proofsBySource, isPlanForced)));
     stagesByNode.putIfAbsent(localNode, List.of());
     for (String node : stagesByNode.keySet()) {
       WorkerState worker = workers.get(node);

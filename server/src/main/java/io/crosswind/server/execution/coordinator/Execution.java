@@ -69,7 +69,13 @@ final class Execution {
     this.services = services;
     this.reportRouter = reportRouter;
     graph = new StageGraph(services.membership().getLocalNode());
-    dispatcher = new Dispatcher(id, context, services, reportRouter);
+    dispatcher =
+        new Dispatcher(
+            id,
+            context,
+            ProofConfirmation.mapProofs(query.request().query(), services),
+            services,
+            reportRouter);
     runningPlan =
         new RunningPlan(
             query,

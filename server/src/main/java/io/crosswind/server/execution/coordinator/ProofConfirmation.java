@@ -9,6 +9,7 @@ import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.catalog.SourceProbe;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.source.PartitionProof;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +37,19 @@ record ProofConfirmation(Map<String, CompletableFuture<SourceProbe.Response>> re
                   .sendRequest(new SourceProbe.Request(source, source, identity, tables)));
         });
     return new ProofConfirmation(responses);
+  }
+
+  /**
+   * Returns, by source, the proofs that the statements of {@code query} must verify, because their
+   * snapshot may be taken after the confirmation, or on a replica.
+   */
+  static Map<String, List<PartitionProof>> mapProofs(
+      AnalyzedQuery query, CoordinatorServices services) {
+    SourceProbe probe = services.catalogService().getSourceProbe();
+    Map<String, List<PartitionProof>> proofsBySource = new TreeMap<>();
+    mapProvenPartitions(query, services)
+        .forEach((source, tables) -> proofsBySource.put(source, probe.listProofs(source, tables)));
+    return proofsBySource;
   }
 
   /** Returns the round trip to the farthest source that a confirmation asks. */

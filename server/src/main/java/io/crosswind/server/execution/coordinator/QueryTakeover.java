@@ -76,7 +76,7 @@ final class QueryTakeover {
       awaitCatalog();
       PlannedQuery newQuery =
           new RetryBudget(System::nanoTime).retryPlanning(() -> planQuery(saved));
-      AdoptableStages adoptable = offers.selectStages(newQuery.request().query().catalog());
+      AdoptableStages adoptable = offers.selectStages(newQuery.request().query());
       PlannedQuery query = planRemainder(newQuery, adoptable);
       offers.rejectUnusedOffers(query.plan().stages());
       LOGGER

@@ -14,8 +14,10 @@ import io.crosswind.server.execution.worker.Assignment;
 import io.crosswind.server.execution.worker.StageAssumptions;
 import io.crosswind.server.execution.worker.WorkerReport;
 import io.crosswind.server.query.SnapshotReport;
+import io.crosswind.server.source.PartitionProof;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinator's record of one run of a stage. Instants are on the coordinator's clock. */
@@ -193,7 +195,19 @@ final class StageEntry {
         : List.of();
   }
 
-  Assignment.StageTask toTask(Catalog catalog, boolean isPlanForced) {
+  /** Returns the proofs at the source of {@code stage} that its table versions do not imply. */
+  static List<PartitionProof> listProofs(
+      Stage stage, Map<String, List<PartitionProof>> proofsBySource) {
+    return stage.site() instanceof Site.Server server
+            && stage.operation() instanceof Operation.SourceSql sql
+        ? proofsBySource.getOrDefault(server.source(), List.of()).stream()
+            .filter(proof -> !sql.tables().contains(proof.table().name()))
+            .toList()
+        : List.of();
+  }
+
+  Assignment.StageTask toTask(
+      Catalog catalog, Map<String, List<PartitionProof>> proofsBySource, boolean isPlanForced) {
     return new Assignment.StageTask(
         number,
         isPlanForced ? stage.withWork(stage.work().withoutLearning()) : stage,
@@ -202,7 +216,8 @@ final class StageEntry {
         listProducers().stream().map(producer -> producer.number).toList(),
         adoptedRun == null ? null : adoptedRun.id(),
         maxInputRowCount,
-        getAssumptions(catalog));
+        getAssumptions(catalog),
+        listProofs(stage, proofsBySource));
   }
 
   /** {@code catalog} is the same throughout an execution. */

@@ -1,10 +1,10 @@
 package io.crosswind.server.execution.coordinator;
 
 import io.crosswind.planner.plan.Stage;
-import io.crosswind.planner.schema.Catalog;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.execution.worker.StageOffer;
+import io.crosswind.server.query.AnalyzedQuery;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -39,9 +39,11 @@ final class StageOffers {
   }
 
   /** Waits for the offers. */
-  AdoptableStages selectStages(Catalog catalog) {
+  AdoptableStages selectStages(AnalyzedQuery query) {
     return AdoptableStages.selectFromOffers(
-        offersByNode.values().stream().map(CompletableFuture::join).toList(), catalog);
+        offersByNode.values().stream().map(CompletableFuture::join).toList(),
+        query.catalog(),
+        ProofConfirmation.mapProofs(query, services));
   }
 
   /** Frees the rows and snapshots on the nodes that run none of {@code stages}. */

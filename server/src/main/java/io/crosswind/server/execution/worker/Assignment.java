@@ -5,6 +5,7 @@ import io.crosswind.planner.plan.Projection;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.server.source.PartitionProof;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,7 @@ public record Assignment(
    * @param producerNumbers the stages behind {@code inputStreamIds}
    * @param adoptedRun the run from a {@link StageOffer} that takes the role of a new run
    * @param maxInputRowCount the rows of one input above which the stage waits for a higher limit
+   * @param proofs those of the query's partitions at the stage's source that it does not read
    */
   public record StageTask(
       int number,
@@ -87,7 +89,8 @@ public record Assignment(
       List<Integer> producerNumbers,
       @Nullable RunId adoptedRun,
       long maxInputRowCount,
-      StageAssumptions assumptions) {}
+      StageAssumptions assumptions,
+      List<PartitionProof> proofs) {}
 
   /**
    * A stream of a stage's projected output to {@code targetNode}, which may be this node.

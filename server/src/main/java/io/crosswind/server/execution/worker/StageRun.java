@@ -15,6 +15,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.engine.Engine;
 import io.crosswind.server.engine.PostgresAlgorithms;
 import io.crosswind.server.engine.runtime.MemoryReservation;
+import io.crosswind.server.source.PartitionProof;
 import io.crosswind.server.source.SnapshotLease;
 import io.crosswind.server.source.SourceStatement;
 import io.micrometer.core.instrument.Metrics;
@@ -44,6 +45,7 @@ final class StageRun {
   private final Stage stage;
   private final StageAssumptions assumptions;
   private final List<TableVersion> tableVersions;
+  private final List<PartitionProof> proofs;
   private final Assignment.QueryContext context;
   private final WorkerServices services;
   private final OperatorSlots operatorSlots;
@@ -75,6 +77,7 @@ final class StageRun {
     stage = task.stage();
     assumptions = task.assumptions();
     tableVersions = task.tableVersions();
+    proofs = task.proofs();
     hold = new InputHold(task.maxInputRowCount());
     range = new StageRange(stage.work().expected().rowCount());
     this.context = context;
@@ -266,6 +269,7 @@ final class StageRun {
                 context.timeoutMillis())
             .withPages(stage.work().expected().pageReads(), sql.chunking())
             .withColumnTypes(stage.columnTypes())
+            .withProofs(proofs)
             .withKeyedScan(sql.keyedScan());
     Consumer<Batch> sink =
         batch -> {

@@ -199,6 +199,7 @@ final class StatementPipeline implements AutoCloseable {
 
   private List<Command> createStatementCommands(Consumer<Batch> batchConsumer) {
     List<Command> commands = new ArrayList<>(tableCheck.createCommandsBefore());
+    statement.proofs().forEach(proof -> commands.add(tableCheck.createProofCommand(proof)));
     Map<String, String> settings = new HashMap<>(statement.settings().toStageParameters());
     if (statement.tables().stream().anyMatch(table -> table.traits().isView())) {
       // A function could catch the error of lock_timeout, so the StatementMonitor ends the wait.

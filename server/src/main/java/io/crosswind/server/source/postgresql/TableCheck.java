@@ -8,6 +8,7 @@ import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.source.PartitionProof;
 import io.crosswind.server.source.SourceErrors;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -83,6 +84,24 @@ final class TableCheck {
         .toList();
   }
 
+  /**
+   * Returns the command that verifies {@code proof} in the snapshot. It does not lock the table.
+   */
+  Command createProofCommand(PartitionProof proof) {
+    TableVersion table = proof.table();
+    boolean hasDependencyHash = proof.dependencyHash() != 0;
+    long expectedHash = hasDependencyHash ? proof.dependencyHash() : table.definitionHash();
+    Command command =
+        hasDependencyHash
+            ? DefinitionHash.createDependencyCommand(table.name(), proof.columnNames())
+            : TableState.createCommand(table.name(), table.traits());
+    return command.withResultListener(result -> {
+      if (result.batches().isEmpty() || result.getFirstRow().getLong(0) != expectedHash) {
+        error = createDefinitionError(table.name());
+      }
+    });
+  }
+
   /** Returns the commands to run in the snapshot, after the statement. */
   List<Command> createCommandsAfter() {
     return checksLocks
@@ -154,10 +173,7 @@ final class TableCheck {
     String name = SqlText.quoteTableName(table.name());
     if (state == null || state.definitionHash() != table.definitionHash()) {
       accessByTable.remove(table.name());
-      error =
-          QueryError.of(
-                  SqlState.SERIALIZATION_FAILURE, "table %s was altered or dropped".formatted(name))
-              .withKind(QueryError.Kind.SCHEMA_CHANGED);
+      error = createDefinitionError(table.name());
       return;
     }
     statesInSnapshot.put(table.name(), state);
@@ -178,6 +194,13 @@ final class TableCheck {
       error = createChangeError("table " + SqlText.quoteTableName(table.name()));
       checkDefinition(table, state);
     }
+  }
+
+  private static QueryError createDefinitionError(TableName table) {
+    return QueryError.of(
+            SqlState.SERIALIZATION_FAILURE,
+            "table %s was altered or dropped".formatted(SqlText.quoteTableName(table)))
+        .withKind(QueryError.Kind.SCHEMA_CHANGED);
   }
 
   private static QueryError createChangeError(String subject) {

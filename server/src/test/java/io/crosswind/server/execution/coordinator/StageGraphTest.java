@@ -250,13 +250,14 @@ class StageGraphTest {
         executionId,
         List.of(
             new StageOffer.OfferedStage(
-                entry.toTask(CATALOG, false), new StageProgress(state, 1, 1, 0, 0, 1, 0))),
+                entry.toTask(CATALOG, Map.of(), false),
+                new StageProgress(state, 1, 1, 0, 0, 1, 0))),
         entry.stage.site() instanceof Site.Server ? Set.of(entry.stage.site()) : Set.of(),
         Map.of());
   }
 
   private static AdoptableStages selectAdoptable(StageOffer... offers) {
-    return AdoptableStages.selectFromOffers(List.of(offers), CATALOG);
+    return AdoptableStages.selectFromOffers(List.of(offers), CATALOG, Map.of());
   }
 
   private static List<Integer> adoptRuns(AdoptableStages adoptable, Stage... stages) {
