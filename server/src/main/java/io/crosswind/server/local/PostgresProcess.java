@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -102,7 +103,7 @@ public final class PostgresProcess implements AutoCloseable {
     restrictToAccount(socketDirectory);
     settings.putAll(overrides);
     settings.put("unix_socket_directories", socketDirectory.toString());
-    List<String> arguments = new ArrayList<>();
+    List<String> arguments = new ArrayList<>(List.of(formatDirectoryArgument()));
     settings.forEach((name, value) -> arguments.add("--" + name + "=" + value));
     server = startProgram("postgres", arguments);
     try {
@@ -173,12 +174,23 @@ public final class PostgresProcess implements AutoCloseable {
           SOCKET_PARENT_DIRECTORY.resolve(SOCKET_DIRECTORY_PREFIX) + "\\d+")) {
         Optional<ProcessHandle> orphan = ProcessHandle.of(Long.parseLong(pidFile.getFirst()));
         if (orphan.isPresent() && readCommandLine(orphan.get()).contains(orphanSocketDirectory)) {
+          if (!readCommandLine(orphan.get()).contains(formatDirectoryArgument())) {
+            // The PID file was copied from the data directory of a running server.
+            deleteDirectory(dataDirectory);
+            return;
+          }
           killServer(orphan.get());
         }
         deleteDirectory(Path.of(orphanSocketDirectory));
       }
     }
     deleteDirectory(dataDirectory);
+  }
+
+  /** Returns a server argument with the data directory's device and inode, which no copy shares. */
+  private String formatDirectoryArgument() throws IOException {
+    return "--crosswind_process.directory_key="
+        + Files.readAttributes(dataDirectory, BasicFileAttributes.class).fileKey();
   }
 
   /** A server that exits with its JVM removes its socket, but not the directory. */

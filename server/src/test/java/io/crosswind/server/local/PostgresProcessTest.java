@@ -3,6 +3,8 @@ package io.crosswind.server.local;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,20 @@ class PostgresProcessTest {
     }
     successor.getHandle().onExit().join();
     assertThat(successor.getDataDirectory()).doesNotExist();
+  }
+
+  @Test
+  void keepsTheServerWhosePidFileWasCopied() throws IOException {
+    try (var original = PostgresProcess.start(BINARIES, directory.resolve("original"), Map.of())) {
+      Files.copy(
+          original.getDataDirectory().resolve("postmaster.pid"),
+          Files.createDirectories(directory.resolve("copy", "data")).resolve("postmaster.pid"));
+
+      try (var _ = PostgresProcess.start(BINARIES, directory.resolve("copy"), Map.of())) {
+        assertThat(original.getSocketPath()).exists();
+        assertThat(original.isAlive()).isTrue();
+      }
+    }
   }
 
   @Test
