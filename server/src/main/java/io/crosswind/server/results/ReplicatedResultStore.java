@@ -56,7 +56,7 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
   private final Cache<String, Boolean> expiredNames =
       CacheBuilder.newBuilder().expireAfterWrite(EXPIRED_NAME_RETENTION).build();
   private final List<PeriodicTask> tasks;
-  private volatile Predicate<String> isQueryFinished = _ -> true;
+  private volatile Predicate<String> isQueryFinished = _ -> false;
   private volatile Duration queryTimeout = Duration.ZERO;
   private volatile Duration retention = Duration.ZERO;
 

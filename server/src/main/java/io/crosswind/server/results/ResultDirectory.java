@@ -43,6 +43,9 @@ final class ResultDirectory {
   /** A query normally finishes within this time after its result is stored. */
   private static final Duration MIN_RENEWED_AGE = Duration.ofSeconds(1);
 
+  /** An older result was no longer being renewed before the restart, so its query has finished. */
+  private static final Duration MAX_UNCONFIRMED_AGE = MAX_COUNTED_DOWNTIME.plusMinutes(1);
+
   private final Path clockFile;
   private final Path directory;
   private final Instant startTime;
@@ -63,6 +66,9 @@ final class ResultDirectory {
         } else if (NAME_PATTERN.matcher(name).matches()) {
           Duration age = Duration.between(Files.getLastModifiedTime(file).toInstant(), startTime);
           commitNanos.put(name, System.nanoTime() - Math.max(0, age.toNanos()));
+          if (age.compareTo(MAX_UNCONFIRMED_AGE) < 0) {
+            unconfirmedNames.add(name);
+          }
         }
       }
     }
@@ -204,7 +210,7 @@ final class ResultDirectory {
     Files.move(temporaryPath, getPath(name), StandardCopyOption.ATOMIC_MOVE);
     commitNanos.put(name, System.nanoTime() - age.toNanos());
     damagedNames.remove(name);
-    if (age.isZero()) {
+    if (!age.isPositive()) {
       unconfirmedNames.add(name);
     }
     try (FileChannel parent = FileChannel.open(directory)) {

@@ -278,20 +278,58 @@ class ReplicatedResultStoreTest {
       await()
           .atMost(TestCluster.TIMEOUT)
           .until(() -> store.readPage("q", 1, holders, null).isPresent());
+
+      cluster.stopNode("n0");
+      cluster.startNode("n0");
+      await()
+          .during(Duration.ofSeconds(23))
+          .atMost(Duration.ofSeconds(45))
+          .until(() -> Files.exists(directory.resolve("n0", "results", "q.1")));
     }
   }
 
   @Test
   void keepsTheAgeOfARepairedCopyAcrossARestart() throws IOException {
     var results = new ResultDirectory(directory.resolve("results"));
-    Path path = Files.createFile(results.getTemporaryPath("q.1", 1));
-    try (FileChannel file = FileChannel.open(path)) {
-      results.publishFile(file, path, "q.1", Duration.ofMinutes(50));
-    }
+    publishEmptyFile(results, "q.1", Duration.ofMinutes(50));
     results.storeClock();
 
     assertThat(new ResultDirectory(directory.resolve("results")).findAge("q.1").orElseThrow())
         .isGreaterThan(Duration.ofMinutes(49));
+  }
+
+  @Test
+  void renewsOnlyPossiblyUnconfirmedResultsAfterARestartWithoutAQuorum() throws IOException {
+    var results = new ResultDirectory(directory.resolve("results"));
+    publishEmptyFile(results, "finished.1", Duration.ofMinutes(50));
+    publishEmptyFile(results, "running.1", Duration.ZERO);
+    results.storeClock();
+    Files.setLastModifiedTime(
+        directory.resolve("results.clock"), FileTime.from(Instant.now().minusSeconds(30)));
+
+    var restarted = new ResultDirectory(directory.resolve("results"));
+    restarted.renewUnconfirmedResults(_ -> false, Duration.ofHours(1));
+
+    assertThat(restarted.findAge("running.1").orElseThrow()).isNegative();
+    assertThat(restarted.findAge("finished.1").orElseThrow()).isGreaterThan(Duration.ofMinutes(49));
+  }
+
+  @Test
+  void renewsARepairedCopyOfAnUnconfirmedResult() throws IOException {
+    var results = new ResultDirectory(directory.resolve("results"));
+    publishEmptyFile(results, "q.1", Duration.ofMinutes(-10));
+
+    results.renewUnconfirmedResults(_ -> false, Duration.ofHours(1));
+
+    assertThat(results.findAge("q.1").orElseThrow()).isLessThan(Duration.ofMinutes(-30));
+  }
+
+  private static void publishEmptyFile(ResultDirectory results, String name, Duration age)
+      throws IOException {
+    Path path = Files.createFile(results.getTemporaryPath(name, 1));
+    try (FileChannel file = FileChannel.open(path)) {
+      results.publishFile(file, path, name, age);
+    }
   }
 
   private TestCluster startCluster(int nodeCount) throws IOException {
