@@ -188,6 +188,26 @@ final class FailureRecovery {
         .anyMatch(other -> !other.server().equals(server.server()) && costModel.isReachable(other));
   }
 
+  /**
+   * Returns whether {@code error} is a replica's first differing definition, and its source has an
+   * untried server. The replica may not have replayed a migration, which no new import would
+   * change.
+   */
+  private boolean canAvoidOutdatedReplica(Site site, QueryError error) {
+    if (error.kind() != QueryError.Kind.SCHEMA_CHANGED
+        || !(site instanceof Site.Server replica)
+        || replica.server().equals(replica.source())) {
+      return false;
+    }
+    Set<String> excludedServers = graph.getProgress(System.nanoTime()).excludedServers();
+    CostModel costModel = services.telemetry().getCostModel();
+    return !excludedServers.contains(replica.server())
+        && costModel.listServers(replica.source()).stream()
+            .filter(other -> !other.server().equals(replica.server()))
+            .anyMatch(
+                other -> !excludedServers.contains(other.server()) && costModel.isReachable(other));
+  }
+
   private void handleStageError(StageEntry entry, QueryError error) {
     boolean invalidatesPlan =
         error.kind() == QueryError.Kind.SCHEMA_CHANGED && graph.listPlanStages().contains(entry);
@@ -205,7 +225,9 @@ final class FailureRecovery {
       }
       return;
     }
-    if (error.kind() != QueryError.Kind.TRANSIENT && !canAvoidServer(entry.stage.site(), error)) {
+    if (error.kind() != QueryError.Kind.TRANSIENT
+        && !canAvoidServer(entry.stage.site(), error)
+        && !canAvoidOutdatedReplica(entry.stage.site(), error)) {
       if (error.kind() == QueryError.Kind.SCHEMA_CHANGED
           && entry.stage.site() instanceof Site.Server server) {
         changedSource = server.source();
