@@ -142,6 +142,10 @@ final class SchemaOverlay {
         definitions.put(ViewEditor.qualifyName(view.name()), view);
       }
     }
+    // Configured views record no inputs, but a query's context lists each view after its inputs.
+    context
+        .views()
+        .forEach(view -> createAfterInputs(ViewEditor.qualifyName(view.name()), definitions));
     List.copyOf(definitions.keySet()).forEach(name -> createAfterInputs(name, definitions));
     schema.views().keySet().removeAll(droppedNames);
   }
@@ -218,10 +222,12 @@ final class SchemaOverlay {
       return;
     }
     view.inputs().forEach(input -> createAfterInputs(input.name(), definitions));
-    schema
-        .describeRelation(name)
-        .inputs()
-        .forEach(input -> createAfterInputs(input.name(), definitions));
+    if (view.equals(schema.describeRelation(name).view())) {
+      schema
+          .describeRelation(name)
+          .inputs()
+          .forEach(input -> createAfterInputs(input.name(), definitions));
+    }
     editor.connection().execute("SAVEPOINT creation");
     try {
       EnumLabelBindings.checkLabels(view, schema.catalog());

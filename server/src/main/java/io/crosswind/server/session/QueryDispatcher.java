@@ -175,7 +175,7 @@ public final class QueryDispatcher {
     return new ViewWriter(views, accessControl, requests, client, notices);
   }
 
-  /** Returns a context in which any node resolves the saved views of {@code query} as it did. */
+  /** Returns a context in which any node resolves the views of {@code query} as it did. */
   QueryContext pinViews(AnalyzedQuery query, QueryContext context) {
     return views.pinViews(query, context);
   }

@@ -24,10 +24,8 @@ import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.security.Client;
 import io.crosswind.server.security.Grant;
 import io.crosswind.server.security.User;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -38,7 +36,6 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -181,11 +178,11 @@ public final class ViewCatalog {
                         .anyMatch(VIEW_LISTING.asMatchPredicate()));
   }
 
-  /** Returns a context in which any node resolves the saved views of {@code query} as it did. */
+  /** Returns a context in which any node resolves the views of {@code query} as it did. */
   QueryContext pinViews(AnalyzedQuery query, QueryContext context) {
     Map<String, ViewDefinition> views = new LinkedHashMap<>();
-    Stream.concat(context.views().stream(), listSavedViews(query).stream())
-        .forEach(view -> views.putIfAbsent(view.name(), view));
+    query.relations().forEach(relation -> collectViews(relation, views));
+    context.views().forEach(view -> views.put(view.name(), view));
     Set<String> droppedNames = new LinkedHashSet<>(context.droppedViews());
     // A view that is saved later must not hide a relation of another schema.
     query.relations().stream()
@@ -203,18 +200,20 @@ public final class ViewCatalog {
         context.includesText());
   }
 
+  /** Adds the saved and configured views that {@code relation} reads, each after its inputs. */
+  private static void collectViews(NamedRelation relation, Map<String, ViewDefinition> views) {
+    ViewDefinition view = relation.view();
+    if (view != null && !views.containsKey(view.name())) {
+      relation.inputs().forEach(input -> collectViews(input, views));
+      views.put(view.name(), view);
+    }
+  }
+
   /** Returns the saved views that {@code query} reads at any depth. */
   private Collection<ViewDefinition> listSavedViews(AnalyzedQuery query) {
     Map<String, ViewDefinition> views = new LinkedHashMap<>();
-    Deque<NamedRelation> relations = new ArrayDeque<>(query.relations());
-    while (!relations.isEmpty()) {
-      NamedRelation relation = relations.remove();
-      ViewDefinition view = relation.view();
-      if (view != null && !isConfigured(view.name()) && views.put(view.name(), view) == null) {
-        relations.addAll(relation.inputs());
-      }
-    }
-    return views.values();
+    query.relations().forEach(relation -> collectViews(relation, views));
+    return views.values().stream().filter(view -> !isConfigured(view.name())).toList();
   }
 
   /**

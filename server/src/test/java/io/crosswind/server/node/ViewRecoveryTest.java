@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosswind.server.http.ApiClient;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks saved views while nodes stop and start. */
 class ViewRecoveryTest {
-  @Test
-  void takeoverReadsTheDefinitionOfTheSubmission() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takeoverReadsTheDefinitionOfTheSubmission(boolean isConfigured) throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(3);
         var coordinator = new ApiClient(cluster, 2, "root", "");
         var survivor = new ApiClient(cluster, 0, "root", "");
@@ -28,17 +33,46 @@ class ViewRecoveryTest {
           CREATE VIEW gated AS SELECT wait_for_gate() AS n;
           SELECT pg_advisory_lock(42)
           """);
-      statement.execute("CREATE VIEW report AS SELECT n FROM sales.gated");
+      if (isConfigured) {
+        configureReportView(cluster, "SELECT n FROM sales.gated");
+      } else {
+        statement.execute("CREATE VIEW report AS SELECT n FROM sales.gated");
+      }
       TestPostgres.waitUntil(() -> coordinator.getPath("/v1/tables").body().contains("report"));
       ApiClient.Response submission = coordinator.postSql("TABLE report");
       TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 1);
 
-      statement.execute("CREATE OR REPLACE VIEW report AS SELECT 2 * n AS n FROM sales.gated");
+      if (isConfigured) {
+        configureReportView(cluster, "SELECT 20 AS n");
+        TestPostgres.waitUntil(
+            () -> !describeOutcome(cluster, "EXPLAIN TABLE report").contains("gated"));
+      } else {
+        statement.execute("CREATE OR REPLACE VIEW report AS SELECT 2 * n AS n FROM sales.gated");
+      }
       cluster.stopNode(2);
       gate.executeScript("SELECT pg_advisory_unlock(42)");
 
       assertThat(survivor.getPath(survivor.waitForQuery(submission) + "/results").body())
           .contains("[[\"10\"]]");
+    }
+  }
+
+  @Test
+  void reversesTheDependencyOfTwoViewsInOneTransaction() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1);
+        Connection connection = cluster.connect(0, "root");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE VIEW a AS SELECT 1 AS n; CREATE VIEW b AS TABLE a");
+      // Both directions, since the order of creation depends on the names.
+      for (var names : List.of(List.of("a", "b"), List.of("b", "a"))) {
+        statement.execute(
+            "BEGIN; DROP VIEW %2$s; DROP VIEW %1$s; CREATE VIEW %2$s AS SELECT 2 AS n; CREATE VIEW %1$s AS TABLE %2$s"
+                .formatted(names.getFirst(), names.getLast()));
+
+        assertThat(TestCluster.queryRows(connection, "TABLE " + names.getFirst()))
+            .containsExactly("2");
+        statement.execute("COMMIT");
+      }
     }
   }
 
@@ -64,6 +98,15 @@ class ViewRecoveryTest {
       cluster.startNode(2);
       cluster.waitUntilReady(0);
       assertThat(describeOutcome(cluster, "TABLE kept")).isEqualTo("[7]");
+    }
+  }
+
+  private static void configureReportView(TestCluster cluster, String sql) throws IOException {
+    for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+      cluster.updateConfig(
+          nodeIndex,
+          text ->
+              text.replace("\nviews:\n", "\nviews:\n  - {name: report, sql: %s}\n".formatted(sql)));
     }
   }
 

@@ -1,0 +1,15 @@
+# history-39: a takeover read a later definition of a configured view
+
+**Found by** an independent check of clients' records under faults.
+
+**How it showed.** The operator edited a view in the configuration while an HTTP query read it. After its coordinator's crash, the query returned the new definition's rows.
+
+**Cause.** A query carried the definitions of saved views only.
+
+**Fix.** It carries those of configured views too, each after its inputs. A user who is granted only the view gets 42501 instead, because the grant now covers the new definition, and the old one may show rows that the edit has hidden.
+
+**Open.** From the code, a takeover still uses the current mapping of a logical table. No fix was attempted: nodes keep one catalog, and the old mapping's sources may be gone.
+
+**Test.** `ViewRecoveryTest.takeoverReadsTheDefinitionOfTheSubmission`, which failed without the fix.
+
+**Cost.** The log holds those definitions until an HTTP query ends.
