@@ -46,6 +46,7 @@ public final class QueryDispatcher {
   private final LocalEvaluator evaluator;
   private final RequestFactory requests;
   private final ViewCatalog views;
+  private final UnrecordedGrantCheck unrecordedGrantCheck;
   private final Supplier<ClusterStatus> clusterStatus;
   private final Supplier<String> serverVersion;
 
@@ -69,6 +70,7 @@ public final class QueryDispatcher {
     requests =
         new RequestFactory(
             config, queryService, database, views, accessControl, evaluator, systemTables);
+    unrecordedGrantCheck = new UnrecordedGrantCheck(config, database, requests, accessControl);
     serverVersion =
         Suppliers.memoize(
             () -> evaluator.readServerParameter("server_version", createDefaultSettings()));
@@ -151,10 +153,9 @@ public final class QueryDispatcher {
     if (report.access().equals(QueryAccess.UNKNOWN)
         && !report.snapshots().isEmpty()
         && !user.canReadAllTables()) {
-      // Release 0.2.0 recorded no grants.
       queryService
           .findSettings(report.id())
-          .ifPresent(settings -> requests.checkGrants(client, report.sql(), settings));
+          .ifPresent(settings -> unrecordedGrantCheck.checkGrants(client, report, settings));
     }
   }
 

@@ -150,16 +150,15 @@ final class RequestFactory {
   /**
    * Throws SQLSTATE 42501 unless the client may run {@code sql} now, or the error of its analysis.
    */
-  void checkGrants(Client client, String sql, SessionSettings settings) {
-    var _ =
-        analyzeQuery(
-            client,
-            new SqlFragment(sql, 0),
-            List.of(),
-            settings,
-            0,
-            QueryContext.EMPTY,
-            new CancellationToken());
+  AnalyzedQuery analyzeWithGrants(Client client, String sql, SessionSettings settings) {
+    return analyzeQuery(
+        client,
+        new SqlFragment(sql, 0),
+        List.of(),
+        settings,
+        0,
+        QueryContext.EMPTY,
+        new CancellationToken());
   }
 
   /** Returns the definition that {@code create}, whose query {@code portal} has analyzed, saves. */

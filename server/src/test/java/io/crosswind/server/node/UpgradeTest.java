@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.crosswind.server.http.ApiClient;
+import io.crosswind.server.postgres.TestPostgres;
 import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.security.Client;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * and its log, and a users file. Its times are in the past, as if this node's clock were ahead.
  */
 class UpgradeTest {
+  private static final String CUSTOMERS_PATH = "/v1/queries/01MBRVFZHR9NTK1J54S9BQV8QN/results";
   private static final String ARCHIVE_WITH_VIEWS = "/data_directory_0.2.0.zip";
 
   @ParameterizedTest
@@ -90,24 +93,53 @@ class UpgradeTest {
   @Test
   void refusesAResultOfEarlierReleaseAfterItsGrantIsRevoked() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(1)) {
-      cluster.stopNode(0);
-      MoreFiles.deleteRecursively(
-          cluster.getDataDirectory(0), RecursiveDeleteOption.ALLOW_INSECURE);
-      extractArchive(ARCHIVE_WITH_VIEWS, cluster.getDirectory());
-      Path usersFile = cluster.getDirectory().resolve("users.yaml");
-      OutdatedUsersFileTest.writeUser(usersFile, "root", TestCluster.PASSWORD, "*");
-      cluster.startNode(0);
-      cluster.restartNode(0, text -> text + "security: {users_file: users.yaml}\n");
+      Path usersFile = upgradeWithUsers(cluster, text -> text);
       cluster.waitUntilReady(0);
       try (var client = new ApiClient(cluster, 0, "analyst", TestCluster.PASSWORD)) {
-        String customersPath = "/v1/queries/01MBRVFZHR9NTK1J54S9BQV8QN/results";
-        assertThat(client.getPath(customersPath).parseJson().path("rows")).hasSize(20);
+        assertThat(client.getPath(CUSTOMERS_PATH).parseJson().path("rows")).hasSize(20);
 
         OutdatedUsersFileTest.writeUser(usersFile, "analyst", TestCluster.PASSWORD, "orders");
 
-        assertThat(client.getPath(customersPath).body()).contains("42501");
+        assertThat(client.getPath(CUSTOMERS_PATH).body()).contains("42501");
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "  - {name: customers, sql: SELECT 1}\n"})
+  void checksAResultOfEarlierReleaseByTheTablesThatItRead(String viewEntry) throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1)) {
+      Path usersFile =
+          upgradeWithUsers(
+              cluster,
+              text ->
+                  text.replaceFirst("(?m)^  - .?name: customers\\b.*\n(    .*\n)*", "")
+                      .replace("\nviews:\n", "\nviews:\n" + viewEntry));
+      try (var client = new ApiClient(cluster, 0, "analyst", TestCluster.PASSWORD)) {
+        OutdatedUsersFileTest.writeUser(
+            usersFile, "analyst", TestCluster.PASSWORD, "crm.customers");
+        TestPostgres.waitUntil(() -> client.getPath("/v1/tables").body().contains("joined_on"));
+        assertThat(client.getPath(CUSTOMERS_PATH).parseJson().path("rows")).hasSize(20);
+
+        OutdatedUsersFileTest.writeUser(usersFile, "analyst", TestCluster.PASSWORD, "orders");
+
+        assertThat(client.getPath(CUSTOMERS_PATH).body()).contains("42501");
+      }
+    }
+  }
+
+  /** Starts the node on the directory of 0.2.0, and returns its users file. */
+  private static Path upgradeWithUsers(TestCluster cluster, UnaryOperator<String> configChange)
+      throws IOException {
+    cluster.stopNode(0);
+    MoreFiles.deleteRecursively(cluster.getDataDirectory(0), RecursiveDeleteOption.ALLOW_INSECURE);
+    extractArchive(ARCHIVE_WITH_VIEWS, cluster.getDirectory());
+    Path usersFile = cluster.getDirectory().resolve("users.yaml");
+    OutdatedUsersFileTest.writeUser(usersFile, "root", TestCluster.PASSWORD, "*");
+    cluster.startNode(0);
+    cluster.restartNode(
+        0, text -> configChange.apply(text) + "security: {users_file: users.yaml}\n");
+    return usersFile;
   }
 
   private static void assertViews(TestCluster cluster) throws SQLException {
