@@ -1,4 +1,4 @@
-# switching-12: a switch repeats a statement that has just finished (open)
+# switching-12: a switch repeats a statement that has just finished
 
 **Found by** an independent test of plan switches.
 
@@ -6,6 +6,9 @@
 
 **Cause.** The replanner sees only the states that have been reported.
 
-**Fix.** None was tried.
+**Fix.** A statement that is within a round trip of its expected end counts as finished. One that ends earlier than expected can
+still be repeated, because no coordinator can know that before the report arrives.
 
-**Test.** `OpenPlannerBugsTest.switchDoesNotRepeatAStatementThatEndsBeforeItsCancellationArrives`, expected to fail.
+**Test.** `OpenPlannerBugsTest.switchDoesNotRepeatAStatementThatEndsBeforeItsCancellationArrives`.
+
+**Cost.** Such a switch is not made even if it would pay. Not measured.

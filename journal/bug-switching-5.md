@@ -8,8 +8,8 @@
 
 **Fix.** While a well-known original has yielded no row or chunk, a late hedge runs for 10 s. Granting that to any statement let
 two underestimated first runs spend the node's whole hedge budget. A statement without output is late at twice its
-estimate plus 10 s, however poorly it is known. If both servers stall for longer, the query still waits for the first: it hedges
-only once.
+estimate plus 10 s, however poorly it is known. If both servers stall for longer, a statement without a row is hedged again,
+after 15 s and then at growing intervals, while the budget lasts (`ServerMoveTest.hedgesAgainWithBackoffOnlyWhileTheStatementYieldsNothing`).
 
 Two ordinary lost hedges could still spend the budget's 2 s, and a refused hedge was never tried again. It now is, and a query that
 has run for twice its work plus 10 s may overdraw the budget by 10 s. The debt is repaid at the same 1% (`HedgeBudgetTest`).

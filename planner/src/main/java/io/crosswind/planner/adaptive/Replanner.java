@@ -10,6 +10,7 @@ import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.search.PlanSpace;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,6 +30,12 @@ import org.jspecify.annotations.Nullable;
 public final class Replanner {
   private static final int MAX_FORCED_SWITCH_COUNT = 6;
 
+  /**
+   * A stalled statement is hedged again after this time, plus half of the query's age at its last
+   * hedge.
+   */
+  private static final double HEDGE_RETRY_SECONDS = 15;
+
   private final PlanSpace planSpace;
   private final RandomGenerator random;
   private final boolean forceSwitches;
@@ -36,6 +43,7 @@ public final class Replanner {
   private @Nullable Set<Long> pinnedStageIds;
   private @Nullable Plan reestimatedPlan;
   private boolean mayHedge = true;
+  private double nextHedgeSeconds;
   private int switchCount;
 
   /**
@@ -60,7 +68,8 @@ public final class Replanner {
   /**
    * Returns the switch to make at this safe point, if any.
    *
-   * @param hedgeStarter starts a hedge, and returns false if it may not; it succeeds at most once
+   * @param hedgeStarter starts a hedge, and returns false if it may not; it succeeds again only for
+   *     a statement that has yielded nothing
    */
   public Optional<PlanSwitch> reviewPlan(
       Plan plan,
@@ -72,6 +81,10 @@ public final class Replanner {
         reestimatedPlan != null && reestimatedPlan.result().equals(plan.result())
             ? reestimatedPlan
             : plan;
+    mayHedge =
+        nextHedgeSeconds == 0
+            || (elapsedSeconds > nextHedgeSeconds
+                && hasSilentStatement(current, progress, costModel));
     boolean hasRowViolation = schedule.hasRowViolation();
     Optional<String> reason =
         schedule.findReason(
@@ -94,7 +107,13 @@ public final class Replanner {
             closeEndingSites(plan, remainder, progress, costModel),
             costModel,
             reason.get(),
-            hedgeStarter,
+            hedge -> {
+              boolean hasStarted = hedgeStarter.test(hedge);
+              if (hasStarted) {
+                nextHedgeSeconds = 1.5 * elapsedSeconds + HEDGE_RETRY_SECONDS;
+              }
+              return hasStarted;
+            },
             best -> schedule.confirmSwitch(best, elapsedSeconds) || hasRowViolation);
     if (planSwitch.isPresent()) {
       switchCount++;
@@ -121,10 +140,11 @@ public final class Replanner {
     if (pinnedIds == null) {
       candidates.add(planSpace.choosePlan(costModel, progress, random));
     }
+    Set<Long> endingIds = findEndingStages(plan, progress, costModel);
     List<Comparison> comparisons =
         candidates.stream()
             .filter(each -> !each.result().equals(plan.result()))
-            .filter(each -> isForced || !progress.repeatsFinishedWork(each))
+            .filter(each -> isForced || !progress.repeatsFinishedWork(each, endingIds))
             .map(each ->
                 Comparison.comparePlans(plan, remainder, each, progress, costModel, switchCount))
             .toList();
@@ -138,13 +158,50 @@ public final class Replanner {
     if (mayHedge && best.filter(Comparison::repaysLostWork).isEmpty()) {
       Optional<Hedge> hedge = Hedge.findHedge(plan, remainder, moves, progress, costModel, reason);
       if (hedge.filter(hedgeStarter).isPresent()) {
-        mayHedge = false;
+
         return Optional.empty();
       }
     }
     return isConfirmed.test(best)
         ? best.map(each -> each.toSwitch(plan, reason))
         : Optional.empty();
+  }
+
+  /** Returns whether a late statement has yielded no row. */
+  private static boolean hasSilentStatement(
+      Plan plan, ExecutionProgress progress, CostModel costModel) {
+    return progress.stages().values().stream()
+        .anyMatch(each ->
+            each.progress().state() == StageProgress.State.RUNNING
+                && each.progress().rowCount() == 0
+                && each.stage().site() instanceof Site.Server server
+                && Hedge.findLateSeconds(plan, server, progress, costModel) > 0);
+  }
+
+  /** Returns the running stages that are expected to end before a cancellation would reach them. */
+  private static Set<Long> findEndingStages(
+      Plan plan, ExecutionProgress progress, CostModel costModel) {
+    Set<Long> endingIds = new HashSet<>();
+    for (Stage stage : plan.stages()) {
+      ExecutionProgress.DispatchedStage dispatched = progress.stages().get(stage.id());
+      if (!(stage.site() instanceof Site.Server)
+          || dispatched == null
+          || dispatched.progress().state() != StageProgress.State.RUNNING) {
+        continue;
+      }
+
+      double remainingSeconds =
+          costModel.getLoad(stage.site()).predictSeconds(stage.work().expected())
+              - dispatched.progress().executionSeconds();
+      // A stage that is overdue by more than the round trip was underestimated, or has stalled.
+      if (Math.abs(remainingSeconds)
+          < 2
+              * costModel.predictTransferSeconds(
+                  costModel.getCoordinatorNode(), stage.site().node(), 0)) {
+        endingIds.add(stage.id());
+      }
+    }
+    return endingIds;
   }
 
   /** A server releases its snapshot with its last stage, which may end before a switch arrives. */

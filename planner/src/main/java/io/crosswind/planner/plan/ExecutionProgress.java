@@ -46,6 +46,11 @@ public record ExecutionProgress(
    * again there.
    */
   public boolean repeatsFinishedWork(Plan plan) {
+    return repeatsFinishedWork(plan, Set.of());
+  }
+
+  /** The statements of {@code endingIds} count as finished. */
+  public boolean repeatsFinishedWork(Plan plan, Set<Long> endingIds) {
     Set<Long> keptIds = plan.stages().stream().map(Stage::id).collect(Collectors.toSet());
     SetMultimap<String, TableName> readTables = HashMultimap.create();
     SetMultimap<String, TableName> scannedTables = HashMultimap.create();
@@ -56,7 +61,9 @@ public record ExecutionProgress(
       if (keptIds.contains(stage.id()) || !(stage.operation() instanceof Operation.SourceSql sql)) {
         continue;
       }
-      if (progress.state() == StageProgress.State.FINISHED && progress.executionSeconds() > 0) {
+      if (endingIds.contains(stage.id())
+          || (progress.state() == StageProgress.State.FINISHED
+              && progress.executionSeconds() > 0)) {
         readTables.putAll(stage.site().getName(), sql.tables());
       } else if (scan != null && scan.fraction() > MAX_TRIAL_FRACTION) {
         scannedTables.putAll(stage.site().getName(), listScannedTables(stage));

@@ -21,6 +21,7 @@ import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.plan.WorkEstimate.Work;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -112,6 +113,28 @@ class ServerMoveTest {
         .isEqualTo(Hedge.Outcome.UNDECIDED);
     assertThat(judgeRace(hedge, createRunning(13, 0), createRunning(11, 0)))
         .isEqualTo(Hedge.Outcome.LOST);
+  }
+
+  @Test
+  void hedgesAgainWithBackoffOnlyWhileTheStatementYieldsNothing() {
+    for (int rowCount : List.of(0, 10)) {
+      Plan plan = createPlan(first);
+      var replanner = new Replanner((_, _, _) -> plan, () -> 0, false);
+      List<Integer> hedgeSeconds = new ArrayList<>();
+
+      for (int seconds : List.of(2, 13, 20, 31, 50)) {
+        var report =
+            new StageProgress(StageProgress.State.RUNNING, rowCount, rowCount, 0, 0, seconds, 0);
+        var _ =
+            replanner.reviewPlan(
+                plan,
+                createProgress(Map.of(first, report)),
+                createCostModel(),
+                seconds,
+                _ -> hedgeSeconds.add(seconds));
+      }
+      assertThat(hedgeSeconds).isEqualTo(rowCount == 0 ? List.of(2, 20, 50) : List.of(2));
+    }
   }
 
   @Test

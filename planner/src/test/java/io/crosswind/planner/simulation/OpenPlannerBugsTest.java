@@ -89,9 +89,6 @@ class OpenPlannerBugsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the replanner sees only the states that have been reported",
-      withExceptions = AssertionError.class)
   void switchDoesNotRepeatAStatementThatEndsBeforeItsCancellationArrives() {
     var cluster = new SimulatedCluster(1, Policy.DEFAULT);
     Site.Server server = cluster.addServer("orders", "orders", "apac", 1);
