@@ -42,23 +42,23 @@ final class ResultTable {
 
   /**
    * Prints medians, and whether each case is within 1.3 times, plus 0.5 s, of the oracle: the
-   * faster of staying and of the plan that is told of the event when it happens. A case whose
-   * oracle failed or timed out has no verdict.
+   * faster of staying and of the plan that is told of the event when it happens. The last column
+   * applies the same limit to {@link #KNOWN}.
    */
   void printTable() {
-    String format = "%-38s" + "%12s".repeat(COLUMNS.size()) + "%10s%10s%8s%8s%n";
+    String format = "%-38s" + "%12s".repeat(COLUMNS.size()) + "%10s%10s%8s%8s%8s%n";
     System.out.printf(
         format,
         Stream.of(
                 Stream.of("Seconds"),
                 COLUMNS.stream(),
-                Stream.of("switches", "repeated", "oracle", "limit"))
+                Stream.of("switches", "repeated", "oracle", "limit", "known"))
             .flatMap(cells -> cells)
             .toArray());
     runs.rowMap().forEach((caseName, row) -> System.out.printf(format, formatRow(caseName, row)));
   }
 
-  private static Object[] formatRow(String caseName, Map<String, List<Run>> row) {
+  static Object[] formatRow(String caseName, Map<String, List<Run>> row) {
     List<Object> cells = new ArrayList<>(List.of(caseName));
     for (String column : COLUMNS) {
       List<Run> columnRuns = row.get(column);
@@ -66,7 +66,7 @@ final class ResultTable {
     }
     List<Run> adaptiveRuns = row.get(Mode.ADAPTIVE.name());
     if (adaptiveRuns == null) {
-      cells.addAll(List.of("", "", "", ""));
+      cells.addAll(List.of("", "", "", "", ""));
       return cells.toArray();
     }
     Run adaptive = findMedian(adaptiveRuns);
@@ -78,16 +78,19 @@ final class ResultTable {
             .map(ResultTable::findMedian)
             .min(Comparator.comparingDouble(Run::seconds));
     cells.add(oracle.map(Run::formatTime).orElse(""));
+    cells.add(oracle.map(best -> formatVerdict(adaptive, best)).orElse(""));
     cells.add(
-        oracle
-            .filter(Run::isFinished)
-            .map(best ->
-                adaptive.isFinished()
-                        && adaptive.seconds() <= LIMIT_FACTOR * best.seconds() + LIMIT_SECONDS
-                    ? "met"
-                    : "missed")
+        Optional.ofNullable(row.get(KNOWN))
+            .map(known -> formatVerdict(adaptive, findMedian(known)))
             .orElse(""));
     return cells.toArray();
+  }
+
+  private static String formatVerdict(Run adaptive, Run reference) {
+    return adaptive.isFinished()
+            && adaptive.seconds() <= LIMIT_FACTOR * reference.seconds() + LIMIT_SECONDS
+        ? "met"
+        : "missed";
   }
 
   private static Run findMedian(List<Run> runs) {

@@ -1,0 +1,28 @@
+package io.crosswind.testbed.switching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ResultTableTest {
+  @Test
+  void failedCaseIsMissedAlthoughItsOracleFailed() {
+    List<Run> failed = List.of(new Run(12, false, 0, 0, 0, 0));
+
+    assertThat(ResultTable.formatRow("cut", Map.of("ADAPTIVE", failed, ResultTable.KNOWN, failed)))
+        .endsWith("missed", "missed");
+  }
+
+  @Test
+  void judgesAgainstTheOracleAndAgainstKnownConditions() {
+    Map<String, List<Run>> runs =
+        Maps.transformValues(
+            Map.of("ADAPTIVE", 10, ResultTable.RESTARTED, 9, ResultTable.KNOWN, 5),
+            seconds -> List.of(new Run(seconds, true, 0, 0, 0, 0)));
+
+    assertThat(ResultTable.formatRow("slowdown", runs)).endsWith("met", "missed");
+  }
+}
