@@ -9,8 +9,8 @@ under two locales during a rolling restart (operations-2). A node sorted a recre
 
 **Fix.** Each stage carries its source's role and address, or else the locale and the types and collations that it uses. The node
 compares them before the stage, with each batch and afterwards. A mismatch plans the query again, for up to 20 s, and a takeover
-adopts no such stage. The catalog's version would not do: any comment changes it. The nodes' ICU and C library versions are still
-not compared.
+adopts no such stage. The catalog's version would not do: any comment changes it. For the nodes' libraries, see
+bug-node-libraries.md.
 
 **Test.** `MixedConfigurationTest` and `StageAssumptionsTest`.
 

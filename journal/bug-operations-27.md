@@ -7,7 +7,7 @@
 **Cause.** A partition whose expressions had not been described was left out when types were merged.
 
 **Fix.** Its other columns count. The type of the undescribed expression, and those of a source that has never been imported,
-cannot be known, and still do not.
+cannot be known; see bug-operations-46.md.
 
 **Test.** `StaleCatalogTest.columnKeepsItsTypeWhileASourceCannotDescribeAnotherColumn`.
 

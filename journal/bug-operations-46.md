@@ -6,10 +6,11 @@
 
 **Cause.** Without `postgres.locale`, the locale is the most common among the imported sources.
 
-**Fix.** Partial. `init` writes `postgres.locale` if the sources differ. A file without it keeps the bug: the locale of a source
-that was never reached cannot be known, and waiting for it would let its outage fail other sources' queries.
+**Fix.** `init` writes `postgres.locale` if the sources differ. Without the key, a query that depends on the default collation fails
+with 57P03 while the sources that were never reached can still change the majority. So does a query whose values such a source
+can change by widening a table's columns (the rest of operations-27): it divides their integers, takes a root or logarithm, or uses a `real`.
 
-**Test.** `InitAndCheckTest.initRecognizesEveryKindOfCopyAndDeclaresNoValuesOfMappedColumns`, and the expected failure in
-`OpenCatalogBugsTest`.
+**Test.** `FirstImportTest`, `InitAndCheckTest.initRecognizesEveryKindOfCopyAndDeclaresNoValuesOfMappedColumns`.
 
-**Cost.** Not measured; none is expected.
+**Cost.** Those queries fail although they do not read the missing source, until its first import. No answer could be right for
+every locale or type that it may have. Other queries run, but `*` and a result's type names can still change.

@@ -104,6 +104,7 @@ final class Portability {
 
   private final SessionSettings settings;
   private final Set<Requirement> requirements = new HashSet<>();
+  private final Set<ValueType> defaultCollatedTypes = new HashSet<>();
 
   Portability(SessionSettings settings) {
     this.settings = settings;
@@ -159,6 +160,11 @@ final class Portability {
       default -> {}
     }
     return requirements;
+  }
+
+  /** Returns the types for which a requirement of the default collation has been added. */
+  Set<ValueType> getDefaultCollatedTypes() {
+    return defaultCollatedTypes;
   }
 
   Set<Requirement> addParameter(ValueType type) {
@@ -266,11 +272,15 @@ final class Portability {
     // citext folds case in the default collation, whatever its own.
     if (type.name().startsWith("public.citext")) {
       requirements.add(new Collation(null));
+      defaultCollatedTypes.add(type);
     }
     boolean isCustom =
         Types.isUserDefined(type) || (collation != null && !collation.startsWith("pg_catalog."));
     if (mayHoldText(type) && (isOrder || isCustom)) {
       requirements.add(new Collation(collation));
+      if (collation == null && isOrder) {
+        defaultCollatedTypes.add(type);
+      }
     }
   }
 

@@ -24,7 +24,9 @@ public record QueryError(
     /** The client cancelled the query or disconnected. A timeout has the same SQLSTATE. */
     CLIENT_CANCELLATION,
     /** A source has no server with a live gateway, and no failure of the source explains that. */
-    NO_REACHABLE_SERVER
+    NO_REACHABLE_SERVER,
+    /** A node has other versions of PostgreSQL, ICU or the C library than the coordinator. */
+    LIBRARY_MISMATCH
   }
 
   /** What the coordinator can do about an error. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param unavailableTables why each configured table that is missing from {@code tables} is missing
  * @param localProfile the private PostgreSQL that analyzes queries against this catalog; null
  *     before one holds it
+ * @param pendingImports what the sources that have never been imported can still change
  */
 public record Catalog(
     long schemaVersion,
@@ -25,7 +26,8 @@ public record Catalog(
     List<UserType> userTypes,
     List<String> collationDefinitions,
     Map<TableName, QueryError> unavailableTables,
-    @Nullable SourceProfile localProfile) {
+    @Nullable SourceProfile localProfile,
+    PendingImports pendingImports) {
   private static final Set<String> BYTE_ORDER_COLLATIONS = Set.of("C", "POSIX", "ucs_basic");
 
   /** Creates a catalog that no private PostgreSQL holds yet. */
@@ -45,7 +47,8 @@ public record Catalog(
         userTypes,
         collationDefinitions,
         unavailableTables,
-        null);
+        null,
+        PendingImports.NONE);
   }
 
   /** Returns a copy with {@code newTables} and the same {@code schemaVersion}. */
@@ -58,7 +61,8 @@ public record Catalog(
         userTypes,
         collationDefinitions,
         unavailableTables,
-        localProfile);
+        localProfile,
+        pendingImports);
   }
 
   /** Returns the definitions that this catalog assumes for tables that {@code source} has. */

@@ -111,14 +111,6 @@ public final class CopySelector implements PlanSpace {
     Map<TableName, LogicalTable> bound = new HashMap<>(catalog.tables());
     copies.forEach(
         (name, copy) -> bound.computeIfPresent(name, (_, table) -> table.withCopy(copy)));
-    return new Catalog(
-        catalog.schemaVersion(),
-        catalog.locale(),
-        bound,
-        catalog.sources(),
-        catalog.userTypes(),
-        catalog.collationDefinitions(),
-        catalog.unavailableTables(),
-        catalog.localProfile());
+    return catalog.withTables(bound);
   }
 }

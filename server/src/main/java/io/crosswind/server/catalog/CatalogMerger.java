@@ -9,6 +9,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.PendingImports;
 import io.crosswind.planner.schema.ServerEnvironment;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
@@ -63,10 +64,16 @@ final class CatalogMerger {
     storedTables.forEach(
         (name, stored) -> tables.put(name, createSourceTable(name, stored, types)));
     Map<TableName, QueryError> unavailableTables = new LinkedHashMap<>();
+    Map<TableName, List<String>> pendingSourcesByTable = new LinkedHashMap<>();
     for (TableConfig table : config.tables()) {
       var name = new TableName(PUBLIC_SCHEMA, table.name());
       try {
-        tables.put(name, new PartitionMerger(table, states, types).mergeTable(name));
+        var merger = new PartitionMerger(table, states, types);
+        tables.put(name, merger.mergeTable(name));
+        List<String> pendingSources = merger.listSourcesWithUnknownTypes();
+        if (!pendingSources.isEmpty()) {
+          pendingSourcesByTable.put(name, pendingSources);
+        }
       } catch (QueryException failure) {
         unavailableTables.put(name, failure.getError().withKind(QueryError.Kind.PERMANENT));
       }
@@ -80,8 +87,11 @@ final class CatalogMerger {
           name,
           createProfile(name, requireNonNull(identities.get(name)), schemas.get(name), locale));
     }
+    var pendingImports =
+        new PendingImports(Locales.listDecidingSources(config, schemas), pendingSourcesByTable);
     List<Object> definitions =
         List.of(
+            pendingImports,
             locale,
             profiles,
             types.listTypes(),
@@ -94,7 +104,9 @@ final class CatalogMerger {
         Collections.unmodifiableMap(profiles),
         types.listTypes(),
         types.listCollationDefinitions(),
-        Collections.unmodifiableMap(unavailableTables));
+        Collections.unmodifiableMap(unavailableTables),
+        null,
+        pendingImports);
   }
 
   private static LogicalTable createSourceTable(

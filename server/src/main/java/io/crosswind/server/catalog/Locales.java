@@ -1,14 +1,20 @@
 package io.crosswind.server.catalog;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.crosswind.planner.schema.DatabaseLocale;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.SourceConfig;
 import io.crosswind.server.source.SourceSchema;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -48,6 +54,37 @@ final class Locales {
         .max(Comparator.comparingInt(List::size))
         .map(List::getFirst)
         .orElse(C_LOCALE);
+  }
+
+  /**
+   * Returns the sources that are missing from {@code schemas} if they can change the result of
+   * {@link #chooseLocale}, and otherwise none. A tie goes to the source that is listed first.
+   */
+  static List<String> listDecidingSources(ClusterConfig config, Map<String, SourceSchema> schemas) {
+    List<String> sources = config.sources().stream().map(SourceConfig::name).toList();
+    List<String> missing = sources.stream().filter(source -> !schemas.containsKey(source)).toList();
+    if (config.postgres().locale() != null || missing.isEmpty()) {
+      return List.of();
+    }
+
+    Map<String, String> locales =
+        Maps.transformValues(
+            Maps.filterValues(schemas, Locales::isUtf8),
+            schema -> normalizeLocale(schema.locale()));
+    String chosen = normalizeLocale(chooseLocale(null, schemas.values()));
+    for (String assumed : Sets.union(Set.copyOf(locales.values()), Set.of("another locale"))) {
+      List<String> votes =
+          sources.stream()
+              .flatMap(source ->
+                  Stream.ofNullable(missing.contains(source) ? assumed : locales.get(source)))
+              .toList();
+      if (!Collections.max(
+              votes, Comparator.comparingInt(vote -> Collections.frequency(votes, vote)))
+          .equals(chosen)) {
+        return missing;
+      }
+    }
+    return List.of();
   }
 
   /** Text search and {@code ltree} classify characters by {@code LC_CTYPE}, also under ICU. */

@@ -35,6 +35,7 @@ final class PartitionMerger {
   private final Map<String, StoredPartition> imported = new LinkedHashMap<>();
 
   private final Set<String> provenSources = new HashSet<>();
+  private final Set<String> typedSources = new HashSet<>();
 
   /**
    * The sources that have not yet described their partition's expressions. Its other columns' types
@@ -82,6 +83,16 @@ final class PartitionMerger {
         name, columns, findPrimaryKey(partitions, columns), config.partitionColumn(), partitions);
   }
 
+  /**
+   * Returns, after {@link #mergeTable}, the sources that have never given the type of some column.
+   */
+  List<String> listSourcesWithUnknownTypes() {
+    return config.partitions().stream()
+        .map(TableConfig.Partition::source)
+        .filter(source -> !typedSources.contains(source))
+        .toList();
+  }
+
   private StoredPartition resolvePartition(
       TableConfig.Partition partition, SourceState state, SourceSchema schema) {
     String source = partition.source();
@@ -113,14 +124,15 @@ final class PartitionMerger {
           PartitionGuard.formatGuard(
               config.name(), column, declaration.valueExpression(), partition.values());
     }
-    return StoredPartition.create(
-        stored,
-        partition.columns(),
+    Map<String, ValueType> expressionTypes =
         check
             .map(PartitionCheck::expressionTypes)
-            .orElseGet(() -> state.mapEarlierTypes(declaration)),
-        guard,
-        types.getSourceTypes(source));
+            .orElseGet(() -> state.mapEarlierTypes(declaration));
+    if (expressionTypes.keySet().containsAll(declaration.expressions().keySet())) {
+      typedSources.add(source);
+    }
+    return StoredPartition.create(
+        stored, partition.columns(), expressionTypes, guard, types.getSourceTypes(source));
   }
 
   private static SourceTable getStoredTable(

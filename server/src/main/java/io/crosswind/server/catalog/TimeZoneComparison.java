@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -52,14 +53,21 @@ public final class TimeZoneComparison implements TimeZoneAgreement {
   /** Stands for the private PostgreSQL in a {@link DigestRequest}. */
   private static final String LOCAL_SERVER = "";
 
+  /** As a request's zone, stands for all zone files of the node that is its server. */
+  public static final String ALL_ZONES = "\0";
+
   /** The digest of a server that has not answered. */
   private static final String UNKNOWN = "";
 
   /** The digest of a server that refuses the zone's name. */
   private static final String INVALID = "invalid";
 
-  /** Asks the gateway of {@code server} for its digest of {@code zone}. */
-  public record DigestRequest(String server, String zone) {}
+  /**
+   * Asks the gateway of {@code server} for its digest of {@code zone}.
+   *
+   * @param incarnation that of the node for {@link #ALL_ZONES}, and otherwise 0
+   */
+  public record DigestRequest(String server, String zone, long incarnation) {}
 
   public record DigestResponse(String digest) {}
 
@@ -94,22 +102,37 @@ public final class TimeZoneComparison implements TimeZoneAgreement {
         DigestRequest.class,
         (_, request) ->
             new DigestResponse(
-                gateway.readSchema(
-                    request.server(),
-                    DIGEST_IDLE_SECONDS,
-                    reader -> readDigest(reader::readTimeZoneDigest, request.zone()),
-                    new CancellationToken())));
+                request.zone().equals(ALL_ZONES)
+                    ? localDigestReader.apply(ALL_ZONES)
+                    : gateway.readSchema(
+                        request.server(),
+                        DIGEST_IDLE_SECONDS,
+                        reader -> readDigest(reader::readTimeZoneDigest, request.zone()),
+                        new CancellationToken())));
+  }
+
+  /** Returns whether the time zone database defines {@code zone}. */
+  public static boolean hasRules(String zone) {
+    return !FIXED_OFFSET.matcher(zone).matches();
+  }
+
+  /** Returns whether {@code node} is known to have this node's time zone database. */
+  public boolean agreesWithNode(String node) {
+    CompletableFuture<String> digest =
+        getDigest(new DigestRequest(node, ALL_ZONES, membership.getIncarnation(node)));
+    String localDigest = getDigest(new DigestRequest(LOCAL_SERVER, ALL_ZONES, 0)).join();
+    return !localDigest.equals(UNKNOWN) && localDigest.equals(digest.join());
   }
 
   /** Each source needs one server that agrees, and none that differs. */
   @Override
   public boolean agreeOn(List<String> sources, String zone) {
-    if (FIXED_OFFSET.matcher(zone).matches()) {
+    if (!hasRules(zone)) {
       return true;
     }
     Set<String> unconfirmedSources = new HashSet<>(sources);
     Map<ServerConfig, CompletableFuture<String>> digests = new HashMap<>();
-    var localRequest = new DigestRequest(LOCAL_SERVER, zone);
+    var localRequest = new DigestRequest(LOCAL_SERVER, zone, 0);
     // The planner asks about one source at a time, so a new zone is requested from all at once.
     boolean isNewZone = entries.getIfPresent(localRequest) == null;
     String localDigest = getDigest(localRequest).join();
@@ -120,7 +143,7 @@ public final class TimeZoneComparison implements TimeZoneAgreement {
       boolean isNeeded = unconfirmedSources.contains(source.name());
       if (isNeeded || isNewZone) {
         for (ServerConfig server : source.servers()) {
-          CompletableFuture<String> digest = getDigest(new DigestRequest(server.name(), zone));
+          CompletableFuture<String> digest = getDigest(new DigestRequest(server.name(), zone, 0));
           if (isNeeded) {
             digests.put(server, digest);
           }
@@ -166,13 +189,15 @@ public final class TimeZoneComparison implements TimeZoneAgreement {
       if (request.server().equals(LOCAL_SERVER)) {
         digest.obtrudeValue(readDigest(localDigestReader, request.zone()));
       } else {
-        membership
-            .findGateway(request.server())
-            .ifPresent(node ->
-                digest.obtrudeValue(
-                    new CancellationToken()
-                        .await(exchange.call(node, request, DigestResponse.class, CALL_TIMEOUT))
-                        .digest()));
+        Optional<String> target =
+            request.zone().equals(ALL_ZONES)
+                ? Optional.of(request.server())
+                : membership.findGateway(request.server());
+        target.ifPresent(node ->
+            digest.obtrudeValue(
+                new CancellationToken()
+                    .await(exchange.call(node, request, DigestResponse.class, CALL_TIMEOUT))
+                    .digest()));
       }
     } catch (QueryException failure) {
       LOGGER.debug("cannot read the time zone rules for {}", request, failure);

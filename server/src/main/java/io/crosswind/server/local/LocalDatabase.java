@@ -288,6 +288,11 @@ public final class LocalDatabase implements AutoCloseable {
     return new ViewEditor(connection, SessionSettings.createDefault(options.timeZone()));
   }
 
+  /** Returns a hash of this server's time zone database. */
+  public String hashZoneFiles() {
+    return LocalProfiles.hashZoneFiles(getInstance().server);
+  }
+
   /** Returns the installed catalog, with this server's profile. */
   public Catalog getCatalog() {
     return getInstance().schema.catalog();

@@ -14,7 +14,21 @@ import java.util.stream.Stream;
 
 /** Compares the sources with the private PostgreSQL. */
 final class LocalProfiles {
+  private static final String ZONE_FILES_SQL =
+      """
+      SELECT md5(string_agg(concat(name, md5(pg_read_binary_file(directory || '/' || name, 0, 100000, true))),
+        ',' ORDER BY name COLLATE "C"))
+      FROM pg_timezone_names, coalesce(
+        (SELECT substring(setting FROM '--with-system-tzdata=([^'']+)') FROM pg_config WHERE name = 'CONFIGURE'),
+        (SELECT setting || '/timezone' FROM pg_config WHERE name = 'SHAREDIR')) AS directory
+      WHERE name !~ '^(posix|right/|localtime)'\
+      """;
+
   private LocalProfiles() {}
+
+  static String hashZoneFiles(LocalServer server) {
+    return server.executeAsOwner(ZONE_FILES_SQL).getFirstRow().getString(0);
+  }
 
   static SourceProfile readProfile(LocalServer server) {
     CommandResult.Row row =
@@ -55,7 +69,8 @@ final class LocalProfiles {
         catalog.userTypes(),
         catalog.collationDefinitions(),
         catalog.unavailableTables(),
-        local);
+        local,
+        catalog.pendingImports());
   }
 
   /**

@@ -18,6 +18,7 @@ import io.crosswind.server.exchange.TcpExchange;
 import io.crosswind.server.execution.coordinator.Coordinator;
 import io.crosswind.server.execution.coordinator.CoordinatorServices;
 import io.crosswind.server.execution.coordinator.HedgeBudget;
+import io.crosswind.server.execution.coordinator.NodeCompatibility;
 import io.crosswind.server.execution.worker.LocalSlots;
 import io.crosswind.server.execution.worker.Worker;
 import io.crosswind.server.execution.worker.WorkerServices;
@@ -135,6 +136,23 @@ public final class Node implements AutoCloseable {
     closer.register(stallMonitor::close);
     var admission =
         new AdmissionController(telemetry, () -> config.limits(), stallMonitor::getStalls);
+    var timeZones =
+        new TimeZoneComparison(
+            () -> config,
+            membership,
+            exchange,
+            gateway,
+            zone ->
+                zone.equals(TimeZoneComparison.ALL_ZONES)
+                    ? localDatabase.hashZoneFiles()
+                    : localDatabase
+                        .executeDirect(
+                            TimeZoneDigest.createCommand(),
+                            TimeZoneDigest.listSettings(zone),
+                            "",
+                            new CancellationToken())
+                        .getFirstRow()
+                        .getString(0));
     coordinator =
         new Coordinator(
             new CoordinatorServices(
@@ -145,20 +163,8 @@ public final class Node implements AutoCloseable {
                 resultStore,
                 catalogService,
                 localDatabase,
-                new TimeZoneComparison(
-                    () -> config,
-                    membership,
-                    exchange,
-                    gateway,
-                    zone ->
-                        localDatabase
-                            .executeDirect(
-                                TimeZoneDigest.createCommand(),
-                                TimeZoneDigest.listSettings(zone),
-                                "",
-                                new CancellationToken())
-                            .getFirstRow()
-                            .getString(0)),
+                timeZones,
+                new NodeCompatibility(membership, timeZones),
                 telemetry,
                 admission,
                 worker,

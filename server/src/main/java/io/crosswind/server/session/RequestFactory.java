@@ -227,6 +227,7 @@ final class RequestFactory {
       try {
         query = analysis.get();
         SearchPathCheck.checkSources(query, settings);
+        PendingImportCheck.checkQuery(query, settings);
       } catch (QueryException failure) {
         String sqlState = failure.getError().sqlState();
         boolean mayDependOnViews =
@@ -240,7 +241,12 @@ final class RequestFactory {
         if (hasLatestSchema || !STALE_CATALOG_STATES.contains(sqlState)) {
           throw failure;
         }
-        queryService.refreshSchema(sql + " " + settings.searchPath());
+        // The message of 57P03 names the source whose import is missing.
+        String missingSource =
+            sqlState.equals(SqlState.CANNOT_CONNECT_NOW)
+                ? failure.getError().message().replaceFirst("(?s).*source \"([^\"]*)\".*", "$1")
+                : "";
+        queryService.refreshSchema(String.join(" ", sql, settings.searchPath(), missingSource));
         hasLatestSchema = true;
         continue;
       }

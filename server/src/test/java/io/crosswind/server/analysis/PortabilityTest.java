@@ -10,6 +10,7 @@ import io.crosswind.planner.dialect.PostgresDialect;
 import io.crosswind.planner.request.PlanningRequest;
 import io.crosswind.planner.rules.QueryBinder;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.PendingImports;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.UserType;
 import java.io.IOException;
@@ -85,7 +86,8 @@ class PortabilityTest {
             List.of(new UserType("public.mood", "", Map.of("same", "other.mood"))),
             List.of(),
             Map.of(),
-            PROFILES.getFirst());
+            PROFILES.getFirst(),
+            PendingImports.NONE);
     var dialect =
         new PostgresDialect(catalog, request.settings(), (sources, _) -> !sources.contains("zone"));
     assertThat(

@@ -64,9 +64,6 @@ class IncompleteCatalogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the types of a source that was never imported are unknown",
-      withExceptions = AssertionError.class)
   void columnHasItsWidestTypeBeforeEveryPartitionIsImported() throws IOException {
     server.executeScript("us", "ALTER TABLE parcels ALTER weight TYPE numeric");
     disconnectSource("us");
@@ -147,7 +144,6 @@ class IncompleteCatalogTest {
   }
 
   @Test
-  @IntermittentFailure("the gateway reconnects only every 2 s")
   void returnedPartitionIsNotSkippedByADroppedConstraint() throws IOException {
     startNode(PARTITIONED_TABLE);
     awaitAnswer("SELECT count(*) FROM parcels", "2");
@@ -160,7 +156,6 @@ class IncompleteCatalogTest {
   }
 
   @Test
-  @IntermittentFailure("any DDL voids a proof, and a new proof needs the table's lock")
   void lockedPartitionIsSkippedAfterUnrelatedDdl() throws IOException {
     startNode(PARTITIONED_TABLE + "limits: {query_timeout_ms: 5000}\n");
     awaitAnswer("SELECT count(*) FROM parcels", "2");

@@ -59,9 +59,6 @@ class OpenCatalogBugsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the locale of a source that was never reached is unknown",
-      withExceptions = AssertionError.class)
   void defaultLocaleIsThatOfTheFirstSourceEvenWhileItIsDown() {
     assertThat(node.query("SELECT name < 'b' FROM a.tickets")).isNotEqualTo("t");
   }

@@ -3,17 +3,22 @@ package io.crosswind.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosswind.server.postgres.TestPostgres;
+import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Queries nodes that hold different configuration files. Node 1 is the gateway of {@code sales}.
  */
 class MixedConfigurationTest {
+  private static final String USES_VERSION_18 =
+      "postgres: {bin_dir: '%s'}\n"
+          .formatted(Path.of(System.getProperty("crosswind.home"), ".tools/postgresql-18/bin"));
+
   @Test
   void queryWaitsUntilItsCoordinatorAndGatewayAgreeOnASourcesUrl() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(2)) {
@@ -60,6 +65,36 @@ class MixedConfigurationTest {
     }
   }
 
+  @Test
+  void nodeWithOtherLibrariesEvaluatesNothingForTheCoordinator() throws Exception {
+
+    String letters = "SELECT chr(id) AS letter FROM generate_series(65536, 130000) id";
+    String count = "SELECT count(*) FROM %s AS letters WHERE letter COLLATE \"und-x-icu\" < 'a'";
+
+    try (TestCluster cluster = TestCluster.startUnshared(2)) {
+      cluster
+          .getSource()
+          .executeScript("sales", "CREATE TABLE letters AS %s; ANALYZE letters".formatted(letters));
+      cluster.waitForGateways();
+      TestPostgres.waitUntil(() ->
+          cluster.runQuery(0, "EXPLAIN " + count.formatted("sales.letters")).contains("node n1"));
+      cluster.restartNode(1, text -> text + USES_VERSION_18);
+      cluster.waitUntilReady(1);
+      cluster.waitForGateways();
+
+      for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
+        String expected = cluster.runQuery(nodeIndex, count.formatted("(" + letters + ")"));
+        for (int seed = 0; seed < 4; seed++) {
+          try (Connection connection =
+              cluster.connect(nodeIndex, "root", "options=-c crosswind.random_plan_seed=" + seed)) {
+            assertThat(TestCluster.queryRows(connection, count.formatted("sales.letters")))
+                .containsExactly(expected);
+          }
+        }
+      }
+    }
+  }
+
   /** Returns once the query has ended, or has waited for a second. */
   private static CompletableFuture<String> startQuery(TestCluster cluster, String sql) {
     var answer =
@@ -94,22 +129,38 @@ class MixedConfigurationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each private PostgreSQL assigns its own OIDs",
-      withExceptions = AssertionError.class)
   void importedTypeHasOneOidOnAllNodes() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(2)) {
       cluster
           .getSource()
           .executeScript(
-              "crm", "CREATE TYPE grade AS ENUM ('a'); CREATE TABLE grades (value grade)");
+              "crm",
+              """
+              CREATE TYPE grade AS ENUM ('a'); CREATE TYPE grade_range AS RANGE (SUBTYPE = grade);
+              CREATE DOMAIN score AS int CHECK (VALUE > 0); CREATE TYPE mark AS (value grade, scores score[]);
+              CREATE EXTENSION citext; CREATE EXTENSION hstore;
+              CREATE TABLE grades (mark mark, span grade_range, name citext, tags hstore);
+              INSERT INTO grades VALUES ('(a,{1})', '[a,a]', 'Ann', 'k=>v')
+              """);
       cluster.runQuery(0, "TABLE crm.grades");
-      cluster.restartNode(1, text -> text);
+      cluster.restartNode(1, text -> text + USES_VERSION_18);
       cluster.waitUntilReady(1);
       cluster.runQuery(1, "TABLE crm.grades");
       String sql = "SELECT 'grade'::regtype::oid";
       assertThat(Long.parseLong(cluster.runQuery(1, sql)))
           .isEqualTo(Long.parseLong(cluster.runQuery(0, sql)));
+      String allOids =
+          "SELECT typname, oid, typarray FROM pg_type WHERE typname ~ '^(grade_|score|mark|citext|hstore)' ORDER BY 1";
+      assertThat(cluster.runQuery(1, allOids))
+          .contains("grade_multirange")
+          .isEqualTo(cluster.runQuery(0, allOids));
+      for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
+        assertThat(
+                cluster.runQuery(
+                    nodeIndex,
+                    "SELECT mark, grade_multirange(span), replace(name, 'N', 'x'), tags['k'] FROM (SELECT * FROM crm.grades ORDER BY random() LIMIT 1) AS sample"))
+            .isEqualTo("(a,{1})|{[a,a]}|Axx|v");
+      }
     }
   }
 }

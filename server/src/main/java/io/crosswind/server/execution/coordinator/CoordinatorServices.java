@@ -23,6 +23,7 @@ public record CoordinatorServices(
     CatalogService catalogService,
     LocalDatabase localDatabase,
     TimeZoneAgreement timeZones,
+    NodeCompatibility nodeCompatibility,
     Telemetry telemetry,
     AdmissionController admission,
     Worker worker,

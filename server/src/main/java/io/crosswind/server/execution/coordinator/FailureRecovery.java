@@ -209,6 +209,9 @@ final class FailureRecovery {
   }
 
   private void handleStageError(StageEntry entry, QueryError error) {
+    if (error.cause() == QueryError.Cause.LIBRARY_MISMATCH) {
+      services.nodeCompatibility().recordLibraryMismatch(entry.stage.site().node());
+    }
     boolean invalidatesPlan =
         error.kind() == QueryError.Kind.SCHEMA_CHANGED && graph.listPlanStages().contains(entry);
     if (!invalidatesPlan && graph.tryIgnoreFailure(entry)) {

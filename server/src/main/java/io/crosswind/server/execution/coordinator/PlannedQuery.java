@@ -80,7 +80,7 @@ record PlannedQuery(
     if (options.forceSwitches() && options.randomPlanSeed() == 0) {
       options = new PlannerOptions(options.disabledRewrites(), 1, true);
     }
-    PlanSpace planSpace =
+    PlanSpace allPlans =
         QueryPlanner.createPlanSpace(
             new PlanningRequest(
                 query.relation(),
@@ -92,6 +92,7 @@ record PlannedQuery(
                 options,
                 QueryClock.bindViews(query.catalog(), query.tables(), now),
                 services.timeZones()));
+    PlanSpace planSpace = services.nodeCompatibility().restrictPlans(allPlans, request);
     PlannerConfig config = services.config().get().planner();
     RandomGenerator random = createRandom(options, config);
 

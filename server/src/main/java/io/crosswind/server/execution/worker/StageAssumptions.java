@@ -25,25 +25,29 @@ import org.jspecify.annotations.Nullable;
  * @param locale null unless the stage evaluates expressions on a node
  * @param types the imported types that such a stage uses, directly or not
  * @param collationDefinitions likewise
+ * @param libraryVersions those of the private PostgreSQL of the coordinator; empty if {@code
+ *     locale} is null
  */
 public record StageAssumptions(
     SourceProfile.@Nullable Identity sourceIdentity,
     @Nullable DatabaseLocale locale,
     List<UserType> types,
-    List<String> collationDefinitions) {
+    List<String> collationDefinitions,
+    String libraryVersions) {
 
   public static StageAssumptions create(Stage stage, Catalog catalog) {
     if (stage.site() instanceof Site.Server server) {
       SourceProfile profile = catalog.sources().get(server.source());
       return new StageAssumptions(
-          profile == null ? null : profile.identity(), null, List.of(), List.of());
+          profile == null ? null : profile.identity(), null, List.of(), List.of(), "");
     }
     if (!(stage.operation() instanceof Operation.LocalSql
         || stage.operation() instanceof Operation.Evaluate)) {
-      return new StageAssumptions(null, null, List.of(), List.of());
+      return new StageAssumptions(null, null, List.of(), List.of(), "");
     }
     if (catalog.userTypes().isEmpty() && catalog.collationDefinitions().isEmpty()) {
-      return new StageAssumptions(null, catalog.locale(), List.of(), List.of());
+      return new StageAssumptions(
+          null, catalog.locale(), List.of(), List.of(), describeLibraries(catalog));
     }
     var usedText = new StringBuilder(removeQuotes(stage.operation() + " " + stage.inputs()));
     List<UserType> types = new ArrayList<>();
@@ -60,7 +64,8 @@ public record StageAssumptions(
                     usedText,
                     definition.substring("CREATE COLLATION ".length(), definition.indexOf(" ("))))
             .toList();
-    return new StageAssumptions(null, catalog.locale(), types, collations);
+    return new StageAssumptions(
+        null, catalog.locale(), types, collations, describeLibraries(catalog));
   }
 
   /** Throws an error that makes the coordinator plan again, unless this node agrees. */
@@ -75,6 +80,15 @@ public record StageAssumptions(
   }
 
   void checkCatalog(Site site, Catalog installed) {
+    String ownVersions = describeLibraries(installed);
+    if (!ownVersions.equals(libraryVersions)) {
+      throw new QueryException(
+          createError(
+                  site,
+                  "%s, but the query's coordinator has %s".formatted(ownVersions, libraryVersions))
+              .getError()
+              .withCause(QueryError.Cause.LIBRARY_MISMATCH));
+    }
     if (!installed.locale().equals(locale)) {
       throw createError(
           site,
@@ -90,6 +104,19 @@ public record StageAssumptions(
     if (!installed.collationDefinitions().containsAll(collationDefinitions)) {
       throw createError(site, "another definition of a collation than the query's coordinator");
     }
+  }
+
+  private static String describeLibraries(Catalog catalog) {
+    SourceProfile local = catalog.localProfile();
+    return local == null
+        ? ""
+        : "PostgreSQL "
+            + local.majorVersion()
+            + " (collation versions: ICU \""
+            + local.environment().icuVersion()
+            + "\", libc \""
+            + local.environment().libcVersion()
+            + "\")";
   }
 
   /** Added labels change neither the values of an enum nor their order. */
