@@ -1,4 +1,4 @@
-# K12: an imported type's OID differs between nodes (open)
+# K12: an imported type's OID differs between nodes
 
 **Found by** a review of the import.
 
@@ -6,9 +6,10 @@
 
 **Cause.** Each private PostgreSQL assigns its own.
 
-**Fix.** None. PostgreSQL accepts a chosen OID only in binary upgrade mode; see catalog-mapping.md. Rewriting the catalog rows of
-a created type was not tried.
+**Fix.** PostgreSQL accepts a chosen OID only in binary upgrade mode. A node therefore rewrites the catalog rows of each type that it
+has just created, and of its array, to a hash of its name and, except for an enum, its definition. Two types whose 30-bit hashes
+collide get their OIDs in the order of creation. Tables' row types are not renumbered.
 
-**Test.** `MixedConfigurationTest.importedTypeHasOneOidOnAllNodes`, expected to fail.
+**Test.** `MixedConfigurationTest.importedTypeHasOneOidOnAllNodes`, with PostgreSQL 15 and 18.
 
-**Cost.** None.
+**Cost.** One more statement for each imported type. Not measured.

@@ -104,6 +104,7 @@ final class TypeInstaller {
     } else {
       server.executeScriptAsOwner(object.definition());
     }
+    TypeOids.assignOids(server, object);
   }
 
   /** Returns why a type or collation that {@code definition} uses could not be created. */

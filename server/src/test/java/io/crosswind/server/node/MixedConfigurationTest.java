@@ -150,15 +150,15 @@ class MixedConfigurationTest {
       assertThat(Long.parseLong(cluster.runQuery(1, sql)))
           .isEqualTo(Long.parseLong(cluster.runQuery(0, sql)));
       String allOids =
-          "SELECT typname, oid, typarray FROM pg_type WHERE typname ~ '^(grade_|score|mark|citext|hstore)' ORDER BY 1";
+          "SELECT typname, oid, typarray FROM pg_type WHERE typname ~ '^(grade_|multirange|score|mark|citext|hstore)' ORDER BY 1";
       assertThat(cluster.runQuery(1, allOids))
-          .contains("grade_multirange")
+          .contains("multirange#")
           .isEqualTo(cluster.runQuery(0, allOids));
       for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
         assertThat(
                 cluster.runQuery(
                     nodeIndex,
-                    "SELECT mark, grade_multirange(span), replace(name, 'N', 'x'), tags['k'] FROM (SELECT * FROM crm.grades ORDER BY random() LIMIT 1) AS sample"))
+                    "SELECT mark, multirange(span), replace(name, 'N', 'x'), tags['k'] FROM (SELECT * FROM crm.grades ORDER BY random() LIMIT 1) AS sample"))
             .isEqualTo("(a,{1})|{[a,a]}|Axx|v");
       }
     }
