@@ -8,6 +8,7 @@ import io.crosswind.testbed.benchmark.WorkCheckCommand;
 import io.crosswind.testbed.differential.DifferentialCommand;
 import io.crosswind.testbed.disk.DiskCommand;
 import io.crosswind.testbed.experiment.ExperimentCommand;
+import io.crosswind.testbed.experiment.OverloadCommand;
 import io.crosswind.testbed.faults.FaultsCommand;
 import io.crosswind.testbed.faults.RecoveryCommand;
 import io.crosswind.testbed.multihost.ArchiveCommand;
@@ -51,6 +52,7 @@ import picocli.CommandLine.ScopeType;
       DiskCommand.class,
       ThroughputCommand.class,
       ExperimentCommand.class,
+ OverloadCommand.class,
       SwitchCommand.class,
       StatisticsCommand.class,
       SoakCommand.class,

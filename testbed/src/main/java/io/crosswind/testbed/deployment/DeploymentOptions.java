@@ -4,6 +4,7 @@ import io.crosswind.testbed.fleet.CoreList;
 import io.crosswind.testbed.fleet.DiskSpec;
 import io.crosswind.testbed.fleet.FleetSpec;
 import io.crosswind.testbed.fleet.SourceSpec;
+import io.crosswind.testbed.wan.Topology;
 import io.crosswind.testbed.workload.Workload;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -57,6 +58,14 @@ public final class DeploymentOptions {
   public Deployment startDeployment(
       Workload workload, boolean simulatesWan, Path logDirectory, Map<String, String> extraSettings)
       throws InterruptedException {
+    return startDeployment(
+        workload, Topology.createFiveRegions(), simulatesWan, logDirectory, extraSettings);
+  }
+
+  /** Also replaces the five regions with {@code topology}. */
+  public Deployment startDeployment(
+      Workload workload, Topology topology, boolean simulatesWan, Path logDirectory, Map<String, String> extraSettings)
+      throws InterruptedException {
     DiskSpec disk =
         diskMegabytesPerSecond == 0
             ? null
@@ -72,6 +81,7 @@ public final class DeploymentOptions {
         Deployment.start(
             workload,
             FleetSpec.builder(sources)
+                .setTopology(topology)
                 .setSimulatesWan(simulatesWan)
                 .setCongestionControl(congestionControl)
                 .setPostgresSettings(settings)

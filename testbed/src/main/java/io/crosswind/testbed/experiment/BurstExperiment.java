@@ -3,7 +3,6 @@ package io.crosswind.testbed.experiment;
 import static io.crosswind.testbed.benchmark.Percentiles.computePercentile;
 
 import io.crosswind.testbed.fleet.CrosswindNode;
-import io.crosswind.testbed.fleet.PostgresServer;
 import io.crosswind.testbed.fleet.SourceSpec;
 import java.util.Collections;
 import java.util.List;
@@ -46,15 +45,15 @@ record BurstExperiment(Session session) {
   }
 
   private void measureBurst(List<CrosswindNode> nodes) {
-    double startCpuSeconds = readSourceCpuSeconds();
-    double startNodeCpuSeconds = readNodeCpuSeconds();
+    double startCpuSeconds = session.readSourceCpuSeconds();
+    double startNodeCpuSeconds = session.readNodeCpuSeconds();
     List<Session.Execution> executions =
         session.runAtRate(
             QUERY_COUNT,
             1,
             index -> session.executeQuery(nodes.get(index % nodes.size()), session.drawQuery()));
-    double cpuSeconds = readSourceCpuSeconds() - startCpuSeconds;
-    double nodeCpuSeconds = readNodeCpuSeconds() - startNodeCpuSeconds;
+    double cpuSeconds = session.readSourceCpuSeconds() - startCpuSeconds;
+    double nodeCpuSeconds = session.readNodeCpuSeconds() - startNodeCpuSeconds;
     System.out.printf(
         "  last answer after %.2f s; %s; %d wrong; %.2f CPU s at the sources, %.2f at the nodes; stages on each node: %s%n",
         computePercentile(100, executions, Session.Execution::getEndSeconds)
@@ -76,15 +75,5 @@ record BurstExperiment(Session session) {
     return session.getFleet().getNodes().stream()
         .map(node -> sites.stream().filter(node.getId()::equals).count())
         .toList();
-  }
-
-  private double readNodeCpuSeconds() {
-    return session.getFleet().getNodes().stream().mapToDouble(CrosswindNode::readCpuSeconds).sum();
-  }
-
-  private double readSourceCpuSeconds() {
-    return session.getFleet().getServers().stream()
-        .mapToDouble(PostgresServer::readCpuSeconds)
-        .sum();
   }
 }

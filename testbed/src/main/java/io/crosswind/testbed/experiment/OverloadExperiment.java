@@ -33,10 +33,10 @@ record OverloadExperiment(Session session) {
   /** A client gives up after this many refusals that follow the overload's end. */
   private static final int MAX_LATE_REFUSAL_COUNT = 2;
 
-  private static final Pattern RETRY_HINT = Pattern.compile("retry_after_ms=(\\d+)");
+  static final Pattern RETRY_HINT = Pattern.compile("retry_after_ms=(\\d+)");
   private static final Pattern ERROR_DETAILS = Pattern.compile("(?s)^ERROR: | \"[^\"]*\"|[:\n].*");
-  private static final double MAX_QUEUE_MILLIS = 10_000;
-  private static final double RECOVERY_DELAY_SECONDS = 10;
+  static final double MAX_QUEUE_MILLIS = 10_000;
+  static final double RECOVERY_DELAY_SECONDS = 10;
   private static final double RECOVERY_SECONDS = 5;
 
   void measureOverload(double seconds, List<Integer> multiples) {
@@ -187,22 +187,25 @@ record OverloadExperiment(Session session) {
                     .filter(execution -> execution.startSeconds() > settledSeconds)
                     .toList(),
                 Session.Execution::seconds));
-    System.out.println(
-        "  causes: "
-            + executions.stream()
+    System.out.println("  causes: " + countErrors(executions));
+  }
+
+  /** Counts the error messages, without their names and numbers. */
+  static ImmutableMultiset<String> countErrors(List<Session.Execution> executions) {
+    return executions.stream()
                 .map(Session.Execution::outcome)
                 .flatMap(outcome ->
                     outcome instanceof QueryOutcome.Failed failed
                         ? Stream.of(failed.message())
                         : Stream.empty())
                 .map(message -> ERROR_DETAILS.matcher(message).replaceAll(""))
-                .collect(ImmutableMultiset.toImmutableMultiset()));
+                .collect(ImmutableMultiset.toImmutableMultiset());
   }
 
   /**
    * Returns the answers per second in the last two thirds of an interval, once queues have formed.
    */
-  private static double computeGoodput(
+  static double computeGoodput(
       List<Session.Execution> executions, double startSeconds, double seconds) {
     return (double)
             executions.stream()

@@ -22,6 +22,7 @@ import io.crosswind.testbed.fleet.ClusterSpec;
 import io.crosswind.testbed.fleet.ConfigurationFile;
 import io.crosswind.testbed.fleet.CrosswindNode;
 import io.crosswind.testbed.fleet.Fleet;
+import io.crosswind.testbed.fleet.PostgresServer;
 import io.crosswind.testbed.fleet.SourceSpec;
 import io.crosswind.testbed.process.Parallel;
 import io.crosswind.testbed.process.TestbedException;
@@ -59,6 +60,9 @@ final class Session implements AutoCloseable {
   /** Above what a node admits, so that no arrival waits for a connection in the client. */
   private static final int MAX_CONNECTION_COUNT = 5_000;
 
+  /** The refusal of a query that the query log could not save in time. */
+  private static final String CANNOT_CONNECT_NOW = "57P03";
+
   private static final int MAX_KEPT_ROW_COUNT = 100;
   private static final int FETCH_THREAD_COUNT = 50;
 
@@ -80,7 +84,7 @@ final class Session implements AutoCloseable {
     }
 
     boolean isRefused() {
-      return outcome instanceof QueryOutcome.Failed failed && failed.isRefusal();
+      return outcome instanceof QueryOutcome.Failed failed && (failed.isRefusal() || failed.sqlState().equals(CANNOT_CONNECT_NOW));
     }
   }
 
@@ -137,6 +141,16 @@ final class Session implements AutoCloseable {
 
   double readSeconds() {
     return (double) (System.nanoTime() - startNanos) / 1e9;
+  }
+
+  double readNodeCpuSeconds() {
+    return getFleet().getNodes().stream().mapToDouble(CrosswindNode::readCpuSeconds).sum();
+  }
+
+  double readSourceCpuSeconds() {
+    return getFleet().getServers().stream()
+        .mapToDouble(PostgresServer::readCpuSeconds)
+        .sum();
   }
 
   void sleepUntil(double seconds) {
@@ -199,7 +213,7 @@ final class Session implements AutoCloseable {
     return runOnSchedule(queryCount, index -> index * seconds / queryCount, client);
   }
 
-  private List<Execution> runOnSchedule(
+  List<Execution> runOnSchedule(
       int queryCount, IntToDoubleFunction arrivalSeconds, IntFunction<Execution> client) {
     List<Future<Execution>> executions = new ArrayList<>();
     try (var executor = Executors.newCachedThreadPool()) {

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class CpuLimiter {
   private static final Path CGROUP_V1_ROOT = Path.of("/sys/fs/cgroup/cpu");
   private static final Path CGROUP_V2_ROOT = Path.of("/sys/fs/cgroup");
-  private static final String ALLOWED_CORES_KEY = "Cpus_allowed_list:";
 
   /** The default period of 100 ms would pause a throttled server for longer than most queries. */
   private static final long PERIOD_MICROS = 10_000;
@@ -31,7 +30,7 @@ final class CpuLimiter {
     this.scope = scope;
     try {
       cgroupRoot = findCgroupRoot();
-      cores = sourceCores.isEmpty() ? readAllowedCores() : sourceCores;
+      cores = sourceCores.isEmpty() ? CoreList.readAllowedCores() : sourceCores;
     } catch (IOException e) {
       throw new TestbedException("cannot read the machine's CPU configuration", e);
     }
@@ -71,12 +70,5 @@ final class CpuLimiter {
     boolean hasCpuController =
         Files.isWritable(controllers) && Files.readString(controllers).matches("(?s).*\\bcpu\\b.*");
     return hasCpuController ? CGROUP_V2_ROOT : null;
-  }
-
-  private static List<Integer> readAllowedCores() throws IOException {
-    return Files.readAllLines(Path.of("/proc/self/status")).stream()
-        .filter(line -> line.startsWith(ALLOWED_CORES_KEY))
-        .flatMap(line -> CoreList.parse(line.substring(ALLOWED_CORES_KEY.length())).stream())
-        .toList();
   }
 }
