@@ -31,6 +31,7 @@ public final class AdmissionController {
   private final Function<String, SiteStalls> stallsByNode;
   private final Supplier<LimitsConfig> limits;
   private final UserLedger ledger;
+  private final LinkBacklogs remoteBacklogs;
   private final Map<Object, DelayController> controllers = new ConcurrentHashMap<>();
   private final StaleCostModel staleModel;
   private final CoordinatorQueue coordinator;
@@ -54,6 +55,7 @@ public final class AdmissionController {
     this.stallsByNode = stallsByNode;
     this.nanoClock = nanoClock;
     ledger = new UserLedger(nanoClock);
+    remoteBacklogs = new LinkBacklogs(nanoClock);
     this.telemetry = telemetry;
     this.limits = limits;
     staleModel = new StaleCostModel(telemetry);
@@ -77,7 +79,15 @@ public final class AdmissionController {
     double maxQueueSeconds = getMaxQueueSeconds();
     var predictor =
         new WaitPredictor(
-            telemetry.getCostModel(), telemetry, stallsByNode, ledger, user, maxQueueSeconds);
+            telemetry.getCostModel(),
+            telemetry,
+            stallsByNode,
+            ledger,
+            remoteBacklogs,
+            resource -> getController(resource).isOverloaded(),
+            user,
+            maxQueueSeconds);
+    double linkWaitSeconds = 0;
     for (WaitPredictor.Wait wait : predictor.listWaits(plan, isStored)) {
       DelayController controller = getController(wait.resource());
       boolean wasOverloaded = controller.isOverloaded();
@@ -96,17 +106,21 @@ public final class AdmissionController {
                         : ""),
             wait.seconds() / 2);
       }
+      if (wait.resource() instanceof Resource.LinkResource) {
+        linkWaitSeconds = Math.max(linkWaitSeconds, wait.seconds());
+      }
     }
-    return reserveQuery(user, plan, isStored);
+    return reserveQuery(user, plan, isStored, linkWaitSeconds);
   }
 
   /** Charges a query that is already acknowledged, and therefore never refuses it. */
   public Reservation reserveQuery(String user, Plan plan) {
-    return reserveQuery(user, plan, /* isStored= */ false);
+    return reserveQuery(user, plan, /* isStored= */ false, /* linkWaitSeconds= */ 0);
   }
 
-  private Reservation reserveQuery(String user, Plan plan, boolean isStored) {
-    var reservation = new Reservation(telemetry, ledger, user, isStored);
+  private Reservation reserveQuery(
+      String user, Plan plan, boolean isStored, double linkWaitSeconds) {
+    var reservation = new Reservation(telemetry, ledger, user, isStored, linkWaitSeconds);
     reservation.updatePlan(plan);
     return reservation;
   }
@@ -133,12 +147,21 @@ public final class AdmissionController {
     return coordinator.runPreparation(user, preparation);
   }
 
+  LinkBacklogs.Report createLinkReport() {
+    return ledger.createLinkReport();
+  }
+
+  void applyLinkReport(String node, LinkBacklogs.Report report) {
+    remoteBacklogs.applyReport(node, report);
+  }
+
   private static void logOverload(WaitPredictor.Wait wait, LoadState load) {
     LOGGER.info(
-        "{} is overloaded: predicted wait {} ms, slowdown {}, {} scans, {}",
+        "{} is overloaded: predicted wait {} ms, slowdown {} with work factor {}, {} scans, {}",
         wait.resource().formatName(),
         Math.round(wait.seconds() * 1000),
         (float) load.computeSlowdown(1),
+        (float) load.workFactor(),
         load.storage().disk().scans().running().size(),
         load.backlog());
   }

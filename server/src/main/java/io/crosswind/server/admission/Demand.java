@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.ClusterState;
-import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.LinkState;
+import io.crosswind.planner.cost.ResultFormat;
+import io.crosswind.planner.cost.Route;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,13 +18,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The work that a plan needs from one resource, until the stage {@code stageId} has ended.
  *
- * @param amount idle seconds at a site or of transfers, or bytes of text on a link
+ * @param amount idle seconds at a site or of transfers, or bytes on the wire of a link
+ * @param link the state of the path if {@code resource} is a link
  */
-record Demand(long stageId, Resource resource, double amount) {
+record Demand(long stageId, Resource resource, double amount, @Nullable LinkState link) {
   /** The stage ID of the result's transfer, which ends with the query. */
   static final long RESULT_ID = 0;
 
@@ -31,7 +36,16 @@ record Demand(long stageId, Resource resource, double amount) {
   /** At each end of a transfer. No stage's work includes it. See journal/bug-K18.md. */
   private static final double TRANSFER_CPU_SECONDS_PER_BYTE = 15e-9;
 
-  static List<Demand> listDemands(Plan plan, CostModel model) {
+  Demand(long stageId, Resource resource, double amount) {
+    this(stageId, resource, amount, null);
+  }
+
+  /** Returns the time for which this demand alone would occupy its resource. */
+  double computeIdleSeconds() {
+    return link == null ? amount : amount / link.bytesPerSecond();
+  }
+
+  static List<Demand> listDemands(Plan plan, ClusterCostModel model) {
     Map<Long, Stage> stages = new HashMap<>();
     List<Demand> demands = new ArrayList<>();
     for (Stage stage : plan.stages()) {
@@ -42,11 +56,12 @@ record Demand(long stageId, Resource resource, double amount) {
               new Resource.SiteResource(stage.site().withGeneration(0)),
               model.getLoad(stage.site()).computeSlotSeconds(stage.work().expected())));
       for (Input input : stage.inputs()) {
-        addTransfers(demands, stages, input, stage.id(), stage.site().node());
+        addTransfers(demands, stages, input, stage.id(), stage.site().node(), model);
       }
+      addServerTransfers(demands, stages, stage, model);
       addTransferCpu(demands, stages, stage);
     }
-    addTransfers(demands, stages, plan.result(), RESULT_ID, model.getCoordinatorNode());
+    addTransfers(demands, stages, plan.result(), RESULT_ID, model.getCoordinatorNode(), model);
     return demands;
   }
 
@@ -71,21 +86,74 @@ record Demand(long stageId, Resource resource, double amount) {
             Comparator.<String, Boolean>comparing(
                     node -> regionOf.apply(node).equals(regionOf.apply(coordinator)))
                 .thenComparingDouble(node -> state.getLink(coordinator, node).roundTripSeconds()))
-        .map(
-            node -> new Demand(RESULT_ID, new Resource.LinkResource(coordinator, node), byteCount));
+        .map(node -> createNodeTransfer(RESULT_ID, coordinator, node, byteCount, model));
   }
 
   private static void addTransfers(
-      List<Demand> demands, Map<Long, Stage> stages, Input input, long consumerId, String toNode) {
+      List<Demand> demands,
+      Map<Long, Stage> stages,
+      Input input,
+      long consumerId,
+      String toNode,
+      ClusterCostModel model) {
     for (long producerId : input.producerIds()) {
       Stage producer = requireNonNull(stages.get(producerId));
       double byteCount = estimateByteCount(producer, input);
       if (byteCount >= MIN_QUEUED_BYTE_COUNT && !producer.site().node().equals(toNode)) {
         demands.add(
-            new Demand(
-                consumerId, new Resource.LinkResource(producer.site().node(), toNode), byteCount));
+            createNodeTransfer(consumerId, producer.site().node(), toNode, byteCount, model));
       }
     }
+  }
+
+  private static Demand createNodeTransfer(
+      long stageId, String fromNode, String toNode, double textByteCount, ClusterCostModel model) {
+    double byteCount = textByteCount * model.getState().compressionRatio();
+    String fromRegion = model.getRegion(fromNode);
+    String toRegion = model.getRegion(toNode);
+    return new Demand(
+        stageId,
+        fromRegion.equals(toRegion)
+            ? new Resource.LinkResource(fromNode, toNode)
+            : new Resource.LinkResource(fromRegion, toRegion),
+        byteCount,
+        Route.chooseRoute(model.getState(), fromNode, toNode, byteCount).link());
+  }
+
+  /** Adds the parameters and rows of a statement whose gateway is in another region. */
+  private static void addServerTransfers(
+      List<Demand> demands, Map<Long, Stage> stages, Stage stage, ClusterCostModel model) {
+    ClusterState.ServerState server =
+        stage.site() instanceof Site.Server site
+            ? model.getState().servers().get(site.server())
+            : null;
+    String gatewayRegion = model.getRegion(stage.site().node());
+    if (server == null || server.region().equals(gatewayRegion)) {
+      return;
+    }
+    double inputByteCount = 0;
+    for (Input input : stage.inputs()) {
+      for (long producerId : input.producerIds()) {
+        inputByteCount += estimateByteCount(requireNonNull(stages.get(producerId)), input);
+      }
+    }
+    // Packing shrinks numbers, but not text.
+    double outputByteCount =
+        Math.max(
+            stage.work().expected().byteCount(),
+            ResultFormat.computeByteCount(
+                stage.work().expected().rowCount(),
+                stage.work().expected().byteCount(),
+                server.path().roundTripSeconds()));
+    Map.of(
+            new Resource.LinkResource(gatewayRegion, server.region()), inputByteCount,
+            new Resource.LinkResource(server.region(), gatewayRegion), outputByteCount)
+        .forEach((link, byteCount) -> {
+          // No priority lets a small result overtake others on this path.
+          if (byteCount > 0) {
+            demands.add(new Demand(stage.id(), link, byteCount, server.path()));
+          }
+        });
   }
 
   private static void addTransferCpu(

@@ -19,6 +19,7 @@ public final class Reservation implements AutoCloseable {
   private final UserLedger ledger;
   private final String user;
   private final boolean isStored;
+  private final double linkWaitSeconds;
 
   private final Map<Long, List<Demand>> demandsByStage = new HashMap<>();
   private final Map<Long, Telemetry.StageReservation> stageReservations = new HashMap<>();
@@ -27,7 +28,13 @@ public final class Reservation implements AutoCloseable {
   private boolean isRunning;
   private boolean isTimed;
 
-  Reservation(Telemetry telemetry, UserLedger ledger, String user, boolean isStored) {
+  Reservation(
+      Telemetry telemetry,
+      UserLedger ledger,
+      String user,
+      boolean isStored,
+      double linkWaitSeconds) {
+    this.linkWaitSeconds = linkWaitSeconds;
     this.isStored = isStored;
 
     this.telemetry = telemetry;
@@ -35,6 +42,11 @@ public final class Reservation implements AutoCloseable {
     this.user = user;
 
     ledger.addQueries(user, 1);
+  }
+
+  /** Returns the longest wait at a link that admission has predicted. */
+  public double getLinkWaitSeconds() {
+    return linkWaitSeconds;
   }
 
   /** Charges the stages that {@code plan} adds, and releases those that it drops. */

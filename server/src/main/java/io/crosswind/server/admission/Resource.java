@@ -23,10 +23,11 @@ sealed interface Resource {
     }
   }
 
-  record LinkResource(String fromNode, String toNode) implements Resource {
+  /** The endpoints are regions, whose nodes and servers share a link, or sites of one region. */
+  record LinkResource(String sender, String receiver) implements Resource {
     @Override
     public String formatName() {
-      return "the link from \"%s\" to \"%s\"".formatted(fromNode, toNode);
+      return "the link from \"%s\" to \"%s\"".formatted(sender, receiver);
     }
   }
 }

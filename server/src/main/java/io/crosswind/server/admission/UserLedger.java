@@ -4,17 +4,24 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimap;
 import io.crosswind.planner.cost.Backlog;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 
 /** The unfinished queries and demands of each user at this coordinator. */
 final class UserLedger {
+  private static final double MIN_REPORTED_LINK_SECONDS = 0.5;
+
   private final Map<String, Integer> queryCountsByUser = new HashMap<>();
   private final Map<Resource, Multimap<String, Demand>> demands = new HashMap<>();
+  private final IdentityHashMap<Demand, Long> startNanosByDemand = new IdentityHashMap<>();
   private int queryCount;
 
   /** The running queries whose age measures the wait, oldest first. */
@@ -37,10 +44,12 @@ final class UserLedger {
   }
 
   synchronized void addDemand(String user, Demand demand) {
+    startNanosByDemand.put(demand, nanoClock.getAsLong());
     demands.computeIfAbsent(demand.resource(), _ -> ArrayListMultimap.create()).put(user, demand);
   }
 
   synchronized void removeDemand(String user, Demand demand) {
+    startNanosByDemand.remove(demand);
     demands.computeIfPresent(
         demand.resource(),
         (_, byUser) -> {
@@ -73,6 +82,21 @@ final class UserLedger {
             / 1e9;
   }
 
+  /** Returns the ages of the stages' demands of up to {@code maxIdleSeconds}, oldest first. */
+  synchronized List<Double> listAgeSeconds(Resource resource, double maxIdleSeconds) {
+    long nowNanos = nanoClock.getAsLong();
+    List<Double> ages = new ArrayList<>();
+    startNanosByDemand.forEach((demand, startNanos) -> {
+      if (demand.stageId() != Demand.RESULT_ID
+          && demand.computeIdleSeconds() <= maxIdleSeconds
+          && demand.resource().equals(resource)) {
+        ages.add((double) (nowNanos - startNanos) / 1e9);
+      }
+    });
+    ages.sort(Comparator.reverseOrder());
+    return ages;
+  }
+
   /** Returns the number of queries that have an unfinished stage. */
   synchronized int getRunningQueryCount() {
     return runningQueryCount;
@@ -100,6 +124,25 @@ final class UserLedger {
         toBacklog(byUser.get(user), secondsPerUnit),
         toBacklog(byUser.values(), secondsPerUnit),
         byUser.keySet().size() - (byUser.containsKey(user) ? 1 : 0));
+  }
+
+  /** Returns the links whose transfers take long enough to matter to other coordinators. */
+  synchronized LinkBacklogs.Report createLinkReport() {
+    List<LinkBacklogs.Entry> entries = new ArrayList<>();
+    demands.forEach((resource, byUser) -> {
+      if (resource instanceof Resource.LinkResource link) {
+        double byteCount = 0;
+        double seconds = 0;
+        for (Demand transfer : byUser.values()) {
+          byteCount += transfer.amount();
+          seconds += transfer.computeIdleSeconds();
+        }
+        if (seconds >= MIN_REPORTED_LINK_SECONDS) {
+          entries.add(new LinkBacklogs.Entry(link, byUser.size(), byteCount / byUser.size()));
+        }
+      }
+    });
+    return new LinkBacklogs.Report(entries);
   }
 
   private static Backlog toBacklog(Collection<Demand> demands, double secondsPerUnit) {

@@ -2,21 +2,23 @@ package io.crosswind.server.admission;
 
 import io.crosswind.planner.cost.Backlog;
 import io.crosswind.planner.cost.ClusterCostModel;
-import io.crosswind.planner.cost.ClusterState;
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.LoadState;
-import io.crosswind.planner.cost.Route;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
+import io.crosswind.server.scheduling.SlotScheduler;
 import io.crosswind.server.telemetry.Telemetry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Predicts how long one user's new query would wait behind other queries at each resource. */
@@ -25,6 +27,8 @@ record WaitPredictor(
     Telemetry telemetry,
     Function<String, SiteStalls> stallsByNode,
     UserLedger ledger,
+    LinkBacklogs remoteBacklogs,
+    Predicate<Resource> isOverloaded,
     String user,
     double maxQueueSeconds) {
   /**
@@ -52,6 +56,12 @@ record WaitPredictor(
   private static final double MAX_SAMPLE_IDLE_SECONDS = 2;
   static final int MIN_SAMPLE_COUNT = 4;
 
+  /** Less work at a node or link delays no other query. */
+  private static final double MIN_COMPETING_IDLE_SECONDS = 0.005;
+
+  /** Work that is older than this many times {@code max_queue_ms} was underestimated. */
+  private static final double MAX_SAMPLE_AGE_FACTOR = 2;
+
   record Wait(Resource resource, double seconds) {}
 
   /** Returns whether the query is large, and yet so short that its age is nearly all waiting. */
@@ -72,19 +82,40 @@ record WaitPredictor(
    */
   List<Wait> listWaits(Plan plan, boolean isStored) {
     Map<Resource, Double> amounts = new HashMap<>();
-    for (Demand demand : Demand.listDemands(plan, model)) {
-      amounts.merge(demand.resource(), demand.amount(), Math::max);
+    Map<Resource, Demand> largestTransfers = new HashMap<>();
+    List<Demand> demands = Demand.listDemands(plan, model);
+    for (Demand demand : demands) {
+      if (demand.link() == null) {
+        amounts.merge(demand.resource(), demand.amount(), Math::max);
+      } else {
+        largestTransfers.merge(
+            demand.resource(),
+            demand,
+            BinaryOperator.maxBy(Comparator.comparingDouble(Demand::amount)));
+      }
     }
     boolean isLarge = isLarge(plan);
     List<Wait> waits = new ArrayList<>();
+    largestTransfers
+        .values()
+        .forEach(transfer -> waits.add(predictLinkWait(transfer, START_FRACTION)));
     amounts.forEach(
         (resource, amount) -> waits.add(new Wait(resource, predictWait(resource, amount, false))));
     plan.stages().stream()
         .flatMap(stage -> Stream.of(predictScanWait(stage), predictStallWait(stage, isLarge)))
         .filter(wait -> wait.seconds() > 0)
         .forEach(waits::add);
+    demands.stream()
+        .filter(demand -> demand.computeIdleSeconds() >= MIN_COMPETING_IDLE_SECONDS)
+        .map(Demand::resource)
+        .filter(resource -> !(resource instanceof Resource.SiteResource(Site.Server _)))
+        .distinct()
+        .filter(isOverloaded)
+        .forEach(resource -> waits.add(measureOverloadWait(resource)));
     if (isStored) {
-      Demand.findCopyDemand(plan, model).map(this::predictCopyWait).ifPresent(waits::add);
+      Demand.findCopyDemand(plan, model)
+          .map(copy -> predictLinkWait(copy, COPY_START_FRACTION))
+          .ifPresent(waits::add);
     }
     if (isLarge) {
       waits.add(predictLargeQueryWait(plan, amounts));
@@ -121,34 +152,42 @@ record WaitPredictor(
         isBusy(model.getLoad(coordinator)) ? 2 * ledger.getMedianAgeSeconds(MIN_SAMPLE_COUNT) : 0);
   }
 
+  /**
+   * Unlike a gateway, nodes and links do not serve in order of arrival. During an overload, cheap
+   * queries must therefore not keep overtaking those that have waited long.
+   */
+  private Wait measureOverloadWait(Resource resource) {
+    return new Wait(
+        resource,
+        ledger.listAgeSeconds(resource, MAX_SAMPLE_IDLE_SECONDS).stream()
+            .filter(seconds -> seconds <= MAX_SAMPLE_AGE_FACTOR * maxQueueSeconds)
+            .findFirst()
+            .orElse(0.0));
+  }
+
   private boolean isBusy(LoadState nodeLoad) {
     return telemetry.isCpuSaturated() || nodeLoad.computeSlowdown(1) >= MIN_BUSY_SLOWDOWN;
   }
 
-  private Wait predictCopyWait(Demand copy) {
-    return new Wait(
-        copy.resource(),
-        predictLinkWait(
-            (Resource.LinkResource) copy.resource(), copy.amount(), COPY_START_FRACTION));
-  }
-
   private Wait predictStallWait(Stage stage, boolean isLarge) {
     SiteStalls stalls = stallsByNode.apply(stage.site().node());
+    LoadState load = model.getLoad(stage.site());
+    // The chunks of a scan may use the reserved connections.
+    boolean isLong =
+        stage.work().expected().idleSeconds() > SlotScheduler.MAX_SHORT_IDLE_SECONDS
+            && load.findScheduledScan(stage.work().expected()).isEmpty();
     double stallSeconds;
     if (stage.site() instanceof Site.Server server) {
       stallSeconds =
           model.listServers(server.source()).stream()
-              .mapToDouble(copy ->
-                  stallsByNode
-                      .apply(copy.node())
-                      .secondsByServer()
-                      .getOrDefault(copy.server(), 0.0))
+              .mapToDouble(
+                  copy -> stallsByNode.apply(copy.node()).getServerSeconds(copy.server(), isLong))
               .min()
               .orElse(0);
     } else if (stage.operation() instanceof Operation.LocalSql) {
-      stallSeconds = stalls.postgresSeconds();
+      stallSeconds = stalls.getPostgresSeconds(isLong);
     } else {
-      stallSeconds = isLarge ? stalls.javaSeconds() : 0;
+      stallSeconds = isLarge || isLong ? stalls.javaSeconds() : 0;
     }
     return new Wait(
         new Resource.SiteResource(stage.site().withGeneration(0)),
@@ -193,7 +232,8 @@ record WaitPredictor(
               .min()
               .orElseGet(() -> predictSiteWait(resource, server, amount, isLarge));
       case Resource.SiteResource(Site site) -> predictSiteWait(resource, site, amount, isLarge);
-      case Resource.LinkResource link -> predictLinkWait(link, amount, START_FRACTION);
+      case Resource.LinkResource _ ->
+          throw new IllegalArgumentException("expected a site, got " + resource);
       // Small queries overtake transfers, and a large one counts them in the node's backlog.
       case Resource.TransferResource _ -> 0;
     };
@@ -251,25 +291,23 @@ record WaitPredictor(
     return load.withBacklog(load.backlog().addBacklog(transfers.scaleStageCounts(factor)));
   }
 
-  /** The sender reports only its send window; the rest of the backlog is this coordinator's own. */
-  private double predictLinkWait(
-      Resource.LinkResource resource, double textByteCount, double startFraction) {
-    ClusterState state = model.getState();
-    LinkState link =
-        Route.chooseRoute(
-                state,
-                resource.fromNode(),
-                resource.toNode(),
-                textByteCount * state.compressionRatio())
-            .link();
-    double secondsPerByte = state.compressionRatio() / link.bytesPerSecond();
-    Backlog backlog = ledger.getUsage(user, resource, secondsPerByte).totalBacklog();
-    return Math.max(
-        link.queuedByteCount() / link.bytesPerSecond(),
-        computeWait(
-            LoadState.of(1, 1, 1).withBacklog(backlog),
-            textByteCount * secondsPerByte,
-            startFraction));
+  /** The sender reports only its send window; the coordinators know the rest of the backlog. */
+  private Wait predictLinkWait(Demand transfer, double startFraction) {
+    LinkState link = Objects.requireNonNull(transfer.link());
+    double secondsPerByte = 1 / link.bytesPerSecond();
+    Backlog backlog =
+        ledger
+            .getUsage(user, transfer.resource(), secondsPerByte)
+            .totalBacklog()
+            .addBacklog(remoteBacklogs.getBacklog(transfer.resource(), secondsPerByte));
+    return new Wait(
+        transfer.resource(),
+        Math.max(
+            link.queuedByteCount() * secondsPerByte,
+            computeWait(
+                LoadState.of(1, 1, 1).withBacklog(backlog),
+                transfer.amount() * secondsPerByte,
+                startFraction)));
   }
 
   private double computeWait(LoadState load, double idleSeconds) {

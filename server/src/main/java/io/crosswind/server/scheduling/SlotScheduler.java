@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SlotScheduler {
   private static final int MAX_QUEUED_COUNT = 20_000;
-  private static final double MAX_SHORT_IDLE_SECONDS = 0.1;
+  public static final double MAX_SHORT_IDLE_SECONDS = 0.1;
   private static final double MIN_IDLE_SECONDS = 0.001;
   private static final long MAX_SHORT_RUNNING_NANOS = Duration.ofSeconds(1).toNanos();
   private static final double DEADLINE_FACTOR = 10;
@@ -74,6 +74,9 @@ public final class SlotScheduler {
   /** Since when a new user's statement would get no connection, and no statement has ended. */
   private @Nullable Long stallStartNanos;
 
+  /** Since when only the reserved connections are left, and no long statement has ended. */
+  private @Nullable Long longStallStartNanos;
+
   /** The work that has overtaken the queue since a statement last started in its turn. */
   private double overtakingSeconds;
 
@@ -104,6 +107,10 @@ public final class SlotScheduler {
 
     private boolean isExpectedLong() {
       return idleSeconds > MAX_SHORT_IDLE_SECONDS;
+    }
+
+    private boolean isRunningLong(long nowNanos) {
+      return !isChunk && (isExpectedLong() || nowNanos - startNanos > MAX_SHORT_RUNNING_NANOS);
     }
 
     @Override
@@ -190,7 +197,12 @@ public final class SlotScheduler {
     return new DrainRate(
         rate.slowdown(),
         rate.statementSeconds(),
-        stallStartNanos == null ? 0 : (double) (clock.getAsLong() - stallStartNanos) / 1e9);
+        computeAgeSeconds(stallStartNanos),
+        computeAgeSeconds(longStallStartNanos));
+  }
+
+  private double computeAgeSeconds(@Nullable Long startNanos) {
+    return startNanos == null ? 0 : (double) (clock.getAsLong() - startNanos) / 1e9;
   }
 
   public synchronized void setSlotLimit(int slotCount) {
@@ -214,6 +226,13 @@ public final class SlotScheduler {
       stallStartNanos = null;
     } else if (stallStartNanos == null) {
       stallStartNanos = clock.getAsLong();
+    }
+    long nowNanos = clock.getAsLong();
+    if (runningSlots.stream().filter(slot -> slot.isRunningLong(nowNanos)).count()
+        < Math.max(1, connectionLimit - getReservedSlotCount())) {
+      longStallStartNanos = null;
+    } else if (longStallStartNanos == null) {
+      longStallStartNanos = nowNanos;
     }
   }
 
@@ -241,6 +260,9 @@ public final class SlotScheduler {
     advanceClock();
     if (runningSlots.remove(slot)) {
       stallStartNanos = null;
+      if (slot.isRunningLong(clock.getAsLong())) {
+        longStallStartNanos = null;
+      }
       if (slot.isChunk) {
         runningChunkCount--;
         chunkEndNanos.add(clock.getAsLong());
@@ -328,7 +350,7 @@ public final class SlotScheduler {
     for (Slot slot : runningSlots) {
       if (slot.isChunk) {
         longCount++;
-      } else if (slot.isExpectedLong() || nowNanos - slot.startNanos > MAX_SHORT_RUNNING_NANOS) {
+      } else if (slot.isRunningLong(nowNanos)) {
         longCount++;
         youngestLongNanos = Math.min(youngestLongNanos, nowNanos - slot.startNanos);
       } else {

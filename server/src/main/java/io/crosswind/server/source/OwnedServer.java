@@ -293,7 +293,10 @@ final class OwnedServer implements AutoCloseable {
             ? 0
             : findSession().map(ServerSession::getReservationStallSeconds).orElse(0.0);
     return new DrainRate(
-        rate.slowdown(), rate.statementSeconds(), Math.max(rate.stallSeconds(), stallSeconds));
+        rate.slowdown(),
+        rate.statementSeconds(),
+        Math.max(rate.stallSeconds(), stallSeconds),
+        rate.longStallSeconds());
   }
 
   private void maintainSession() {

@@ -146,6 +146,56 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void countsOtherCoordinatorsTransfersUntilTheirReportExpires() {
+    Plan plan = createPlan(ORDERS, 0.001, 1e6);
+    var _ = admitUntilRefusal("ann", plan);
+    admission.applyLinkReport("eu", admission.createLinkReport());
+    reservations.forEach(Reservation::close);
+
+    assertThat(admission.createLinkReport().entries()).isEmpty();
+    assertThat(findRefusal("bob", plan).message()).contains("link from \"eu\" to \"us\"");
+    assertThat(findRefusal("bob", createPlan(ORDERS, 0.001, 100))).isNull();
+    nowNanos.addAndGet(2 * LinkBacklogs.MAX_REPORT_AGE.toNanos());
+    assertThat(findRefusal("bob", plan)).isNull();
+  }
+
+  @Test
+  void reservationReportsTheWaitBehindEarlierTransfers() {
+    var _ = admitUntilRefusal("ann", createPlan(ORDERS, 0.001, 1e6));
+
+    assertThat(reservations).extracting(Reservation::getLinkWaitSeconds).startsWith(0.0, 1.0, 2.0);
+  }
+
+  @Test
+  void refusesOnlyLongStatementsWhileOnlyReservedConnectionsAreFree() {
+    stallsByNode.put("eu", new SiteStalls(0, 0, Map.of(), 0, Map.of("orders", 3.0)));
+
+    assertThat(findRefusal("ann", createPlan(ORDERS, 0.2, 100)).message())
+        .contains("server \"orders\"");
+    assertThat(findRefusal("ann", createPlan(ORDERS, 0.001, 100))).isNull();
+  }
+
+  @Test
+  void refusesCheapTransfersWhileEarlierOnesStarveInAnOverload() {
+    Plan expensivePlan = createPlan(ORDERS, 0.001, 1e6);
+    Plan cheapPlan = createPlan(ORDERS, 0.001, 5e4);
+    telemetry.cluster.addServer(ORDERS, "sa", IDLE, LinkState.of(0.1, 1e6));
+    var _ = admitUntilRefusal("ann", expensivePlan);
+    assertThat(findRefusal("bob", cheapPlan)).isNull();
+    telemetry.cluster.addSymmetricLink("us", "eu", LinkState.of(0.1, 1e9));
+
+    for (int second = 0; second < 6; second++) {
+      nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
+      assertThat(findRefusal("ann", expensivePlan)).isNotNull();
+    }
+
+    assertThat(findRefusal("bob", cheapPlan).message()).contains("link from \"sa\" to \"eu\"");
+    assertThat(findRefusal("bob", createPlan(ORDERS, 0.001, 100))).isNull();
+    reservations.forEach(Reservation::close);
+    assertThat(findRefusal("bob", cheapPlan)).isNull();
+  }
+
+  @Test
   void admitsOtherUserWhileOneUserFillsTheQueue() {
     Plan plan = createPlan(ORDERS, 0.25, 100);
     var _ = admitUntilRefusal("ann", plan);

@@ -16,14 +16,10 @@ import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.config.LimitsConfig;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In the central layout, the slow link is the path from a server to its gateway. */
 class ServerPathAdmissionTest {
   @Test
-  @ExpectedToFail(
-      value = "admission counts only the links between nodes",
-      withExceptions = AssertionError.class)
   void refusesAMinuteOfTransfersOverACongestedPath() {
     var server = new Site.Server("orders", "orders", "us", 0);
     var telemetry = new FixedTelemetry();

@@ -16,7 +16,6 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlotSchedulerTest {
   private static final double SHORT_SECONDS = 0.002;
@@ -227,10 +226,6 @@ class SlotSchedulerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "only short statements get the reserved connections, and no stall is reported while one is free",
-      withExceptions = AssertionError.class)
   void mediumStatementBehindEndlessOnesStartsOrIsReportedAsAStall() {
     var nanos = new AtomicLong();
     var slots = new SlotScheduler(nanos::get);
@@ -244,6 +239,11 @@ class SlotSchedulerTest {
       nanos.addAndGet(Duration.ofMillis(100).toNanos());
     }
 
-    assertThat(medium.granted.isDone() || slots.getDrainRate().stallSeconds() > 0).isTrue();
+    assertThat(medium.granted.isDone() || slots.getDrainRate().longStallSeconds() > 0).isTrue();
+    try (var lookup = slots.requestSlot("lookup", 0.01, 1, nanos.get())) {
+      assertThat(lookup.granted).isDone();
+    }
+    assertThat(slots.getDrainRate().stallSeconds()).isZero();
+    assertThat(slots.getDrainRate().longStallSeconds()).isGreaterThan(20);
   }
 }

@@ -52,7 +52,7 @@ import picocli.CommandLine.ScopeType;
       DiskCommand.class,
       ThroughputCommand.class,
       ExperimentCommand.class,
- OverloadCommand.class,
+      OverloadCommand.class,
       SwitchCommand.class,
       StatisticsCommand.class,
       SoakCommand.class,

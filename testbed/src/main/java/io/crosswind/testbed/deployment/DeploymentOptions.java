@@ -64,7 +64,11 @@ public final class DeploymentOptions {
 
   /** Also replaces the five regions with {@code topology}. */
   public Deployment startDeployment(
-      Workload workload, Topology topology, boolean simulatesWan, Path logDirectory, Map<String, String> extraSettings)
+      Workload workload,
+      Topology topology,
+      boolean simulatesWan,
+      Path logDirectory,
+      Map<String, String> extraSettings)
       throws InterruptedException {
     DiskSpec disk =
         diskMegabytesPerSecond == 0

@@ -127,7 +127,9 @@ record OverloadCells(Session session, Path outputDirectory) {
         capacity,
         (session.readSourceCpuSeconds() - startSourceSeconds) / seconds,
         (session.readNodeCpuSeconds() - startNodeSeconds) / seconds,
-        8e-6 * (double) (session.getFleet().getNetwork().readWanBytes() - startByteCount) / seconds);
+        8e-6
+            * (double) (session.getFleet().getNetwork().readWanBytes() - startByteCount)
+            / seconds);
     checkState(capacity > 0, "no query of %s was answered", name);
     return capacity;
   }
@@ -179,7 +181,10 @@ record OverloadCells(Session session, Path outputDirectory) {
     if (areNodesRunning) {
       Files.writeString(
           outputDirectory.resolve(name + "-late.json"),
-          session.fetchReports(late.stream().limit(SAVED_REPORT_COUNT).toList()).values().toString());
+          session
+              .fetchReports(late.stream().limit(SAVED_REPORT_COUNT).toList())
+              .values()
+              .toString());
     }
     return verdict.hasPassed();
   }

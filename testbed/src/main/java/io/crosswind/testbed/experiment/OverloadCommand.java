@@ -1,15 +1,15 @@
 package io.crosswind.testbed.experiment;
 
-import io.crosswind.testbed.process.TestbedException;
-import io.crosswind.testbed.fleet.CrosswindNode;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.deployment.DeploymentOptions;
 import io.crosswind.testbed.deployment.WorkloadKind;
 import io.crosswind.testbed.fleet.CoreList;
+import io.crosswind.testbed.fleet.CrosswindNode;
 import io.crosswind.testbed.fleet.Layout;
 import io.crosswind.testbed.process.Commands;
+import io.crosswind.testbed.process.TestbedException;
 import io.crosswind.testbed.wan.LinkConditions;
 import io.crosswind.testbed.wan.Topology;
 import io.crosswind.testbed.workload.Bottleneck;
@@ -128,7 +128,12 @@ public final class OverloadCommand implements Callable<Integer> {
             deployment,
             deployment
                 .createClusterSpec(load == Load.SOURCE_LINK ? Layout.CENTRAL : Layout.REGIONAL)
-                .withEnvironmentVariable("JAVA_OPTS", "-Xmx1g" + (coresPerNode == 0 ? "" : " -XX:ActiveProcessorCount=" + coresPerNode)))) {
+                .withEnvironmentVariable(
+                    "JAVA_OPTS",
+                    "-Xmx1g"
+                        + (coresPerNode == 0
+                            ? ""
+                            : " -XX:ActiveProcessorCount=" + coresPerNode)))) {
       for (int index = 0; coresPerNode > 0 && index < nodeCount; index++) {
         pinNode(
             session.getFleet().getNodes().get(index),

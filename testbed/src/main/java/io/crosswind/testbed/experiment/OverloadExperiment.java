@@ -193,13 +193,13 @@ record OverloadExperiment(Session session) {
   /** Counts the error messages, without their names and numbers. */
   static ImmutableMultiset<String> countErrors(List<Session.Execution> executions) {
     return executions.stream()
-                .map(Session.Execution::outcome)
-                .flatMap(outcome ->
-                    outcome instanceof QueryOutcome.Failed failed
-                        ? Stream.of(failed.message())
-                        : Stream.empty())
-                .map(message -> ERROR_DETAILS.matcher(message).replaceAll(""))
-                .collect(ImmutableMultiset.toImmutableMultiset());
+        .map(Session.Execution::outcome)
+        .flatMap(outcome ->
+            outcome instanceof QueryOutcome.Failed failed
+                ? Stream.of(failed.message())
+                : Stream.empty())
+        .map(message -> ERROR_DETAILS.matcher(message).replaceAll(""))
+        .collect(ImmutableMultiset.toImmutableMultiset());
   }
 
   /**

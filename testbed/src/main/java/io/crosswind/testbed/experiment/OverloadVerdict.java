@@ -43,8 +43,8 @@ final class OverloadVerdict {
     checkCondition(
         executions.stream()
             .filter(Session.Execution::isRefused)
-            .allMatch(
-                refusal -> OverloadExperiment.RETRY_HINT.matcher(refusal.outcome().toString()).find()),
+            .allMatch(refusal ->
+                OverloadExperiment.RETRY_HINT.matcher(refusal.outcome().toString()).find()),
         "a refusal has no retry hint");
     checkCondition(listTimings(accepted).size() == accepted.size(), "an accepted query failed");
     checkCondition(

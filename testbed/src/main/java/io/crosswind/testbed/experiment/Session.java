@@ -84,7 +84,8 @@ final class Session implements AutoCloseable {
     }
 
     boolean isRefused() {
-      return outcome instanceof QueryOutcome.Failed failed && (failed.isRefusal() || failed.sqlState().equals(CANNOT_CONNECT_NOW));
+      return outcome instanceof QueryOutcome.Failed failed
+          && (failed.isRefusal() || failed.sqlState().equals(CANNOT_CONNECT_NOW));
     }
   }
 
@@ -148,9 +149,7 @@ final class Session implements AutoCloseable {
   }
 
   double readSourceCpuSeconds() {
-    return getFleet().getServers().stream()
-        .mapToDouble(PostgresServer::readCpuSeconds)
-        .sum();
+    return getFleet().getServers().stream().mapToDouble(PostgresServer::readCpuSeconds).sum();
   }
 
   void sleepUntil(double seconds) {

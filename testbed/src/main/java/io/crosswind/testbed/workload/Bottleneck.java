@@ -64,7 +64,10 @@ public enum Bottleneck {
 
   public Query createQuery(RandomGenerator random) {
     return new QueryTemplate(
-            name(), 1, sqlPattern, generator -> Map.of("offset", generator.nextInt(ORDER_COUNT / 2)))
+            name(),
+            1,
+            sqlPattern,
+            generator -> Map.of("offset", generator.nextInt(ORDER_COUNT / 2)))
         .createQuery(random);
   }
 
@@ -86,7 +89,8 @@ public enum Bottleneck {
             "shipments",
             Table.Rows.generateForIds(
                 ORDER_COUNT,
-                (id, sink) -> sink.addRow(0, id, id % LANE_COUNT, id * 13 % 3000, formatHash(-id))));
+                (id, sink) ->
+                    sink.addRow(0, id, id % LANE_COUNT, id * 13 % 3000, formatHash(-id))));
     return new Workload(
         "bottlenecks",
         List.of(

@@ -51,21 +51,31 @@ public final class MemoryReservation implements AutoCloseable {
         || (missingByteCount > 0 && !budget.tryReserve(missingByteCount, limitFactor))) {
       return false;
     }
+    if (!tryGrowOverhead(byteCount - missingByteCount)) {
+      budget.release(missingByteCount);
+      return false;
+    }
     chargedByteCount += missingByteCount;
-    growOverhead(byteCount - missingByteCount);
     grantedByteCount = total;
     return true;
   }
 
   /** Adds memory that the operator needs even to spill, or throws SQLSTATE 53200. */
   public synchronized void growOverhead(long byteCount) {
+    if (!tryGrowOverhead(byteCount)) {
+      throw createMemoryError(byteCount, "an operator that spills");
+    }
+  }
+
+  private boolean tryGrowOverhead(long byteCount) {
     if (overheadBudget.tryReserve(byteCount)) {
       overheadByteCount += byteCount;
     } else if (budget.tryReserve(byteCount, UNSPILLABLE_LIMIT_FACTOR)) {
       chargedByteCount += byteCount;
     } else {
-      throw createMemoryError(byteCount, "an operator that spills");
+      return false;
     }
+    return true;
   }
 
   /** Adds memory for state that can neither spill nor move to PostgreSQL, from either budget. */

@@ -6,6 +6,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.admission.LinkBacklogReporter;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.cluster.SavedQuery;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -36,6 +37,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
   private static final Duration MAX_WARM_UP_DELAY = Duration.ofMinutes(2);
 
   private final CoordinatorServices services;
+  private final LinkBacklogReporter linkReporter;
   private final ReportRouter reportRouter;
   private final QueryDirectory directory;
   private final SupersessionMonitor supersessionMonitor;
@@ -46,6 +48,8 @@ public final class Coordinator implements QueryService, AutoCloseable {
 
   public Coordinator(CoordinatorServices services) {
     this.services = services;
+    linkReporter =
+        new LinkBacklogReporter(services.exchange(), services.membership(), services.admission());
     reportRouter = new ReportRouter(services.exchange());
     directory = new QueryDirectory(services);
     supersessionMonitor = new SupersessionMonitor(services, directory);
@@ -71,6 +75,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
   /** Stops the unfinished queries and leaves them in the log, for another node to take over. */
   @Override
   public void close() {
+    linkReporter.close();
     supersessionMonitor.close();
 
     directory
@@ -115,7 +120,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
       }
     }
     PlannedQuery query = PlannedQuery.planQuery(request, Instant.now(), services, cancellation);
-    QueryEstimate estimate = estimateQuery(query, false);
+    QueryEstimate estimate = estimateQuery(query, false, 0);
     String localNode = services.membership().getLocalNode();
     StageGraph graph = new StageGraph(localNode);
     graph.adoptPlan(query.plan(), query.prediction());
@@ -253,7 +258,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
     } catch (QueryException failure) {
       throw countRefusal(failure);
     }
-    QueryEstimate estimate = estimateQuery(query, isStored);
+    QueryEstimate estimate = estimateQuery(query, isStored, reservation.getLinkWaitSeconds());
 
     QueryReport report =
         new QueryReport(
@@ -357,7 +362,8 @@ public final class Coordinator implements QueryService, AutoCloseable {
 
   private void checkEstimate(PlannedQuery query, boolean isStored) {
     long maxMillis = services.config().get().limits().maxEstimateMs();
-    long estimatedMillis = maxMillis == 0 ? 0 : toMillis(estimateQuery(query, isStored).seconds());
+    long estimatedMillis =
+        maxMillis == 0 ? 0 : toMillis(estimateQuery(query, isStored, 0).seconds());
     if (estimatedMillis > maxMillis) {
       var refusal =
           QueryError.of(
@@ -369,12 +375,13 @@ public final class Coordinator implements QueryService, AutoCloseable {
     }
   }
 
-  private QueryEstimate estimateQuery(PlannedQuery query, boolean isStored) {
+  private QueryEstimate estimateQuery(
+      PlannedQuery query, boolean isStored, double linkWaitSeconds) {
     return services
         .telemetry()
         .estimateQuery(
             query.plan(),
-            DeliveryTime.extendPrediction(query, isStored, services),
+            DeliveryTime.extendPrediction(query, isStored, linkWaitSeconds, services),
             (System.nanoTime() - query.request().receivedNanos()) / 1e9,
             isStored);
   }

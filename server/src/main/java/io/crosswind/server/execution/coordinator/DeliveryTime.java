@@ -9,13 +9,16 @@ import java.util.Comparator;
 final class DeliveryTime {
   private DeliveryTime() {}
 
+  /** The plan's prediction lacks {@code linkWaitSeconds}, but its stages can run meanwhile. */
   static Prediction extendPrediction(
-      PlannedQuery query, boolean isStored, CoordinatorServices services) {
+      PlannedQuery query, boolean isStored, double linkWaitSeconds, CoordinatorServices services) {
     Prediction prediction = query.prediction();
     double delaySeconds =
         Math.max(
                 0,
-                ProofConfirmation.predictSeconds(query.request().query(), services)
+                Math.max(
+                        linkWaitSeconds,
+                        ProofConfirmation.predictSeconds(query.request().query(), services))
                     - prediction.seconds())
             + (isStored
                 ? predictCopySeconds(query.plan(), services.telemetry().getCostModel())

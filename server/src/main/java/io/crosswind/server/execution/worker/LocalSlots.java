@@ -36,6 +36,11 @@ public final class LocalSlots {
     return scheduler.getDrainRate().stallSeconds();
   }
 
+  /** See {@link DrainRate#longStallSeconds}. */
+  double getLongStallSeconds() {
+    return scheduler.getDrainRate().longStallSeconds();
+  }
+
   /** Call this periodically, so that stages which have turned out long free their slots. */
   void checkRunningStages() {
     scheduler.updateConnections(connectionCount, 0);

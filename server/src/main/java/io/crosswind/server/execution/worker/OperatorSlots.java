@@ -6,8 +6,11 @@ import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.FairSemaphore;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Limits the Java stages that join, group or sort at once, because each needs megabytes even if it
@@ -21,10 +24,26 @@ final class OperatorSlots {
   private static final long HEAP_BYTES_PER_STAGE = 128 << 20;
   private static final int MIN_STREAMING_PERMIT_COUNT = 2;
 
-  /** A stage within these limits is as cheap as its inputs, and never queues. */
+  /** A stage within these limits is as cheap as its inputs, and needs no slot. */
   private static final long MAX_SMALL_INPUT_BYTE_COUNT = 256 << 10;
 
   private static final double MAX_SMALL_IDLE_SECONDS = 0.1;
+
+  /** A small stage with less work starts at once. */
+  private static final double MIN_QUEUED_IDLE_SECONDS = 0.005;
+
+  private static final Duration SMALL_PERMIT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration LARGE_PERMIT_TIMEOUT = Duration.ofSeconds(2);
+  private static final long INPUT_TIMEOUT_MILLIS = 1000;
+
+  /** Small stages run on virtual threads, and hundreds at once would delay all others. */
+  private final ExpiringPermits smallStagePermits;
+
+  /** Large stages beyond the cores would only share them, and take each other's memory. */
+  private final ExpiringPermits largeStagePermits;
+
+  private final int maxUnqueuedLargeStageCount;
+  private final AtomicInteger largeStageCount = new AtomicInteger();
 
   private final FairSemaphore streamingPermits;
   private final LocalSlots slots;
@@ -34,6 +53,9 @@ final class OperatorSlots {
         Math.max(MIN_STREAMING_PERMIT_COUNT, (int) (heapByteCount / HEAP_BYTES_PER_STAGE));
     streamingPermits = new FairSemaphore(permitCount - permitCount / 4, permitCount / 4);
     slots = new LocalSlots(Math.min(coreCount, permitCount));
+    smallStagePermits = new ExpiringPermits(coreCount, SMALL_PERMIT_TIMEOUT);
+    largeStagePermits = new ExpiringPermits(coreCount, LARGE_PERMIT_TIMEOUT);
+    maxUnqueuedLargeStageCount = Math.max(MIN_STREAMING_PERMIT_COUNT, coreCount);
   }
 
   static boolean hasBlockingOperator(Relation relation) {
@@ -58,12 +80,62 @@ final class OperatorSlots {
       Runnable onQueued,
       Runnable action,
       CancellationToken cancellation) {
-    long assignedNanos = System.nanoTime();
-    double idleSeconds = stage.work().expected().idleSeconds();
-    try (FairSemaphore.Permit permit = streamingPermits.requestPermit(user)) {
+    var request = new Request(stage, inputs, user, onQueued, cancellation, System.nanoTime());
+    if (request.getIdleSeconds() <= MAX_SMALL_IDLE_SECONDS) {
+      runInSlot(request, action);
+      return;
+    }
+    try {
+      if (largeStageCount.incrementAndGet() > maxUnqueuedLargeStageCount
+          && request.tryAwaitInputs()) {
+        request.runWithPermit(largeStagePermits, () -> runInSlot(request, action));
+      } else {
+        runInSlot(request, action);
+      }
+    } finally {
+      largeStageCount.decrementAndGet();
+    }
+  }
+
+  private record Request(
+      Stage stage,
+      List<List<Spool>> inputs,
+      String user,
+      Runnable onQueued,
+      CancellationToken cancellation,
+      long assignedNanos) {
+    double getIdleSeconds() {
+      return stage.work().expected().idleSeconds();
+    }
+
+    /** Returns false if the inputs are slow, so that the stage should start before their end. */
+    boolean tryAwaitInputs() {
+      return inputs.isEmpty()
+          || cancellation.await(
+              StageInputs.watchInputs(stage, inputs)
+                  .thenApply(_ -> true)
+                  .completeOnTimeout(false, INPUT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
+    }
+
+    void runWithPermit(ExpiringPermits permits, Runnable action) {
+      try (var permit = permits.requestPermit(user, getIdleSeconds(), assignedNanos)) {
+        onQueued.run();
+        cancellation.await(permit.granted);
+        action.run();
+      }
+    }
+  }
+
+  private void runInSlot(Request request, Runnable action) {
+    List<List<Spool>> inputs = request.inputs();
+    double idleSeconds = request.getIdleSeconds();
+    try (FairSemaphore.Permit permit = streamingPermits.requestPermit(request.user())) {
       CompletableFuture<Boolean> grant = permit.getGrant();
       if (!grant.isDone() && !inputs.isEmpty()) {
-        cancellation.await(CompletableFuture.anyOf(grant, StageInputs.watchInputs(stage, inputs)));
+        request
+            .cancellation()
+            .await(
+                CompletableFuture.anyOf(grant, StageInputs.watchInputs(request.stage(), inputs)));
       }
       if (grant.isDone()) {
         action.run();
@@ -72,14 +144,21 @@ final class OperatorSlots {
     }
     if (idleSeconds <= MAX_SMALL_IDLE_SECONDS
         && StageInputs.countBytes(inputs) <= MAX_SMALL_INPUT_BYTE_COUNT) {
-      action.run();
+      if (idleSeconds < MIN_QUEUED_IDLE_SECONDS) {
+        action.run();
+      } else {
+        request.runWithPermit(smallStagePermits, action);
+      }
       return;
     }
-    onQueued.run();
+    request.onQueued().run();
     // Every stage queues as a short one, so it either gets a slot or the stall is reported.
     try (var slot =
-        slots.requestSlot(user, Math.min(idleSeconds, MAX_SMALL_IDLE_SECONDS), assignedNanos)) {
-      cancellation.await(slot.granted);
+        slots.requestSlot(
+            request.user(),
+            Math.min(idleSeconds, MAX_SMALL_IDLE_SECONDS),
+            request.assignedNanos())) {
+      request.cancellation().await(slot.granted);
       action.run();
     }
   }

@@ -140,15 +140,22 @@ public final class Worker implements AutoCloseable {
 
   public SiteStalls getStalls() {
     Map<String, Double> secondsByServer = new HashMap<>();
+    Map<String, Double> longSecondsByServer = new HashMap<>();
     if (!executions.isEmpty()) {
       services
           .gateway()
           .listOwnedServers()
-          .forEach(
-              server -> secondsByServer.put(server.server(), server.drainRate().stallSeconds()));
+          .forEach(server -> {
+            secondsByServer.put(server.server(), server.drainRate().stallSeconds());
+            longSecondsByServer.put(server.server(), server.drainRate().longStallSeconds());
+          });
     }
     return new SiteStalls(
-        services.localSlots().getStallSeconds(), operatorSlots.getStallSeconds(), secondsByServer);
+        services.localSlots().getStallSeconds(),
+        operatorSlots.getStallSeconds(),
+        secondsByServer,
+        services.localSlots().getLongStallSeconds(),
+        longSecondsByServer);
   }
 
   public boolean isIdle() {

@@ -1,0 +1,65 @@
+package io.crosswind.server.execution.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.server.concurrent.CancellationToken;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OperatorSlotsTest {
+  /** Two streaming permits, and two cores. */
+  private final OperatorSlots slots = new OperatorSlots(2, 256 << 20);
+
+  private final CompletableFuture<Boolean> testEnd = new CompletableFuture<>();
+
+  @AfterEach
+  void finishStages() {
+    testEnd.complete(true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.05", "0.5"})
+  void stagesBeyondTheCoresQueueButEndlessOnesDoNotStallThem(double idleSeconds) {
+    long startNanos = System.nanoTime();
+
+    startEndlessStages(5, idleSeconds);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+  }
+
+  private void startEndlessStages(int stageCount, double idleSeconds) {
+    var startedCount = new AtomicInteger();
+    for (int index = 0; index < stageCount; index++) {
+      Thread.startVirtualThread(() ->
+          runStage(
+              idleSeconds,
+              () -> {
+                startedCount.incrementAndGet();
+                testEnd.join();
+              }));
+    }
+    await().atMost(Duration.ofMinutes(1)).until(() -> startedCount.get() == stageCount);
+  }
+
+  private void runStage(double idleSeconds, Runnable action) {
+    Stage stage =
+        Stage.create(
+            new Site.Node("n0", 0),
+            new Operation.LocalSql(""),
+            List.of(),
+            1,
+            new WorkEstimate(1, new WorkEstimate.Work(1, 10, idleSeconds), 0.7));
+    slots.runStage(stage, List.of(), "ann", () -> {}, action, new CancellationToken());
+  }
+}
