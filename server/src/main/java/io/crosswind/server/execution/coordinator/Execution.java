@@ -106,6 +106,12 @@ final class Execution {
     return id;
   }
 
+  /** Returns whether a statement at {@code source} is known to have passed its table checks. */
+  boolean hasReadSource(String source) {
+    return services.worker().getSnapshots(id).values().stream()
+        .anyMatch(snapshot -> snapshot.source().equals(source));
+  }
+
   synchronized ResultView getResultView() {
     return runningPlan.getResultView();
   }

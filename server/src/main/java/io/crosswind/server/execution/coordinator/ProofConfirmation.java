@@ -8,14 +8,17 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.catalog.SourceProbe;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.source.PartitionProof;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 
 /**
  * Confirms, while an execution runs, the constraints by which its plans skip partitions. A source
@@ -24,6 +27,8 @@ import java.util.concurrent.Future;
  * @param responses by source
  */
 record ProofConfirmation(Map<String, CompletableFuture<SourceProbe.Response>> responses) {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
   static ProofConfirmation start(AnalyzedQuery query, CoordinatorServices services) {
     Map<String, CompletableFuture<SourceProbe.Response>> responses = new TreeMap<>();
     mapProvenPartitions(query, services)
@@ -71,14 +76,24 @@ record ProofConfirmation(Map<String, CompletableFuture<SourceProbe.Response>> re
     return maxSeconds;
   }
 
-  /** Blocks, and throws if a partition has changed. */
-  void awaitResponses(CancellationToken cancellation) {
-    for (CompletableFuture<SourceProbe.Response> response : responses.values()) {
+  /**
+   * Blocks, and throws if a partition has changed. A source for which {@code hasReadSource} becomes
+   * true is no longer awaited, because a statement has verified its proofs.
+   */
+  void awaitResponses(Predicate<String> hasReadSource, CancellationToken cancellation) {
+    responses.forEach((source, response) -> {
+      while (!response.isDone()) {
+        if (hasReadSource.test(source)) {
+          return;
+        }
+        cancellation.await(
+            Timeouts.completeOnTimeout(response.thenApply(_ -> true), false, POLL_INTERVAL));
+      }
       QueryError change = cancellation.await(response).change();
       if (change != null) {
         throw new QueryException(change);
       }
-    }
+    });
   }
 
   Optional<String> findChangedSource() {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -138,6 +139,7 @@ final class QueryAttempt {
         new ResultReader(execution, services.worker(), context.storedAttempt() == 0);
     ProofConfirmation confirmation = ProofConfirmation.start(query.request().query(), services);
     proofConfirmation = confirmation;
+    Predicate<String> hasReadSource = execution::hasReadSource;
     long maxResultMb = services.config().get().limits().maxResultMb();
     return new BatchSource() {
       private long readRowCount;
@@ -147,7 +149,7 @@ final class QueryAttempt {
       public @Nullable Batch readBatch() {
         cancellation.throwIfCancelled();
         if (readRowCount == 0) {
-          confirmation.awaitResponses(cancellation);
+          confirmation.awaitResponses(hasReadSource, cancellation);
         }
         Batch batch = reader.readBatch();
         if (batch != null) {
