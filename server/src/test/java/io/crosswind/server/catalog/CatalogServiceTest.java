@@ -44,7 +44,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -55,6 +54,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node n0 is the gateway of sources a and b, and the assertions read the catalog of node n1. */
 class CatalogServiceTest {
@@ -332,6 +332,18 @@ class CatalogServiceTest {
 
   @Test
   void proofIsNotAwaitedLongWhileItsSourceHasNoGateway() throws Exception {
+    assertSilentSourceIsUnreachableWithin(Duration.ofSeconds(8));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a timeout distinguishes an outage from a failed gateway",
+      withExceptions = AssertionError.class)
+  void outageOfARegionDelaysAProofByUnderASecond() throws Exception {
+    assertSilentSourceIsUnreachableWithin(Duration.ofSeconds(1));
+  }
+
+  private void assertSilentSourceIsUnreachableWithin(Duration timeout) throws IOException {
     try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       ClusterConfig config =
           TestConfigs.createConfig(
@@ -341,7 +353,8 @@ class CatalogServiceTest {
                   .formatted(silent.getLocalPort()));
       SourceProbe probe =
           startNode(config, "n1", createMembership(config, () -> false)).getSourceProbe();
-      assertThat(probe.sendRequest(createStaleRequest(config)).get(8, TimeUnit.SECONDS))
+      assertThat(probe.sendRequest(createStaleRequest(config)))
+          .succeedsWithin(timeout)
           .isEqualTo(new SourceProbe.Response(false, null));
     }
   }
