@@ -24,5 +24,5 @@ round trip of connecting, not before.
 **Test.** `AccountTest.refusesAStoredResultAfterItsGrantIsRevoked`, `UpgradeTest.refusesAResultOfEarlierReleaseAfterItsGrantIsRevoked`,
 `UsersFileTest.appliesOnlyTheRevocationsOfAnInvalidFile` and `OutdatedUsersFileTest`.
 
-**Cost.** Reports store the names of their tables. A result of 0.2.0 whose tables or views are gone is readable only with the grant `*`.
+**Cost.** Reports store the names of their tables. For results of 0.2.0, see [access-33](bug-access-33.md).
 Each node checks the file four times a second, has the file `users-history.json`, and calls each peer after a change or restart. Not measured.

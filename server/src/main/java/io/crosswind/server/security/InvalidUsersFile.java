@@ -11,25 +11,49 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Reads what an invalid users file still allows, so that an error does not delay a revocation. */
 final class InvalidUsersFile {
+  /** Matches before each top-level key and each entry of a list of users, groups or removals. */
+  private static final Pattern BLOCK_START =
+      Pattern.compile(
+          "(?m)^(?=(version|groups|users|removed|known_names|uncounted_removals):"
+              + "| *- +(\\{|name\\b))");
+
   private InvalidUsersFile() {}
 
   /**
-   * Returns the readable entries of {@code text}; empty if it has none. After a YAML syntax error,
-   * only the lines that {@code validText} has too are read.
+   * Returns the readable entries of {@code text}; empty if it has none. Of an entry with a YAML
+   * syntax error, only the lines that {@code validText} has too are read.
    */
   static Optional<List<AccountLimit>> readLimits(
       Path file, String text, String validText, Set<String> sourceNames) {
     Set<String> validLines = validText.lines().collect(Collectors.toSet());
-    String unchangedText =
-        text.lines().filter(validLines::contains).collect(Collectors.joining("\n"));
+    Supplier<String> repairedText =
+        () ->
+            BLOCK_START
+                .splitAsStream(text)
+                .map(block -> repairBlock(file, block, validLines))
+                .collect(Collectors.joining());
     return tryRead(() -> YamlValue.parseText(file, text))
-        .or(() -> tryRead(() -> YamlValue.parseText(file, unchangedText)))
+        .or(() -> tryRead(() -> YamlValue.parseText(file, repairedText.get())))
         .map(root -> readEntries(root, sourceNames))
         .filter(limits -> !limits.isEmpty());
+  }
+
+  /** Returns the readable lines of {@code block}, without the indentation of its first line. */
+  private static String repairBlock(Path file, String block, Set<String> validLines) {
+    String firstLine = block.lines().findFirst().orElse("");
+    String readableText = block;
+    if (tryRead(() -> YamlValue.parseText(file, block)).isEmpty()) {
+      readableText =
+          validLines.contains(firstLine)
+              ? block.lines().filter(validLines::contains).collect(Collectors.joining("\n"))
+              : "";
+    }
+    return readableText.indent(firstLine.stripLeading().length() - firstLine.length());
   }
 
   private static List<AccountLimit> readEntries(YamlValue root, Set<String> sourceNames) {

@@ -151,6 +151,15 @@ final class UserDirectory {
     applyPeerLimits();
   }
 
+  /**
+   * Discards the limits of nodes that are not in {@code nodes}, as they can never withdraw them.
+   */
+  synchronized void retainPeerLimits(List<String> nodes) {
+    if (peerLimits.keySet().retainAll(nodes)) {
+      applyPeerLimits();
+    }
+  }
+
   private void loadAccounts(Path usersFile, String text) {
     validAccounts =
         UsersFile.parseAccounts(YamlValue.parseText(usersFile, text))

@@ -55,8 +55,10 @@ final class UsersComparison {
 
   private void sendRequests() {
     Request request = users.describeFile();
-    for (NodeConfig peer : membership.listNodes()) {
-      String node = peer.id();
+    List<String> nodes = membership.listNodes().stream().map(NodeConfig::id).toList();
+    users.retainPeerLimits(nodes);
+    sentRequests.keySet().retainAll(nodes);
+    for (String node : nodes) {
       var sentRequest = new SentRequest(membership.getIncarnation(node), request);
       if (node.equals(membership.getLocalNode())
           || !membership.isAlive(node)

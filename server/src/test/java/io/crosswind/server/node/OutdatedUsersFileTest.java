@@ -1,6 +1,7 @@
 package io.crosswind.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import io.crosswind.server.security.Account;
@@ -73,6 +74,31 @@ class OutdatedUsersFileTest {
   }
 
   @Test
+  void discardsTheRevocationsOfANodeThatIsRemoved() throws IOException {
+    Path file = getUsersFile(0);
+    String originalText = Files.readString(file);
+    UsersFile.updateAccounts(file, accounts -> accounts.users().remove("removed"));
+    await().atMost(TIMEOUT).until(() -> readTable("removed", "salaries").equals("28P01"));
+    cluster.stopNode(0);
+    try {
+      cluster.updateConfig(
+          1, text -> text.replaceFirst(".*id: n0,.*\n", "") + formatSecuritySection(1));
+
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(() ->
+              assertThatCode(() -> cluster.connect(1, "removed").close())
+                  .doesNotThrowAnyException());
+    } finally {
+      Files.writeString(file, originalText);
+      cluster.startNode(0);
+      restartNode(0);
+      restartNode(1);
+      cluster.waitUntilReady(1);
+    }
+  }
+
+  @Test
   void sendsTheSameSaltForAnUnknownUserFromEachNodeAndAfterARestart() throws IOException {
     await()
         .atMost(TIMEOUT)
@@ -142,8 +168,10 @@ class OutdatedUsersFileTest {
   }
 
   private static void restartNode(int nodeIndex) throws IOException {
-    cluster.restartNode(
-        nodeIndex,
-        text -> text + "security: {users_file: %s}\n".formatted(getUsersFile(nodeIndex)));
+    cluster.restartNode(nodeIndex, text -> text + formatSecuritySection(nodeIndex));
+  }
+
+  private static String formatSecuritySection(int nodeIndex) {
+    return "security: {users_file: %s}\n".formatted(getUsersFile(nodeIndex));
   }
 }

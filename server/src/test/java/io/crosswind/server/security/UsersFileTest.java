@@ -118,6 +118,29 @@ class UsersFileTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "- name: \"unclosed\n  admin: false\n",
+        "- name \"colon\"\n  admin: false\n",
+        "   - name: indented\n     admin: false\n",
+        "\tadmin: false\n",
+        "stray text\n"
+      })
+  void appliesARemovalThatArrivesWithNewEntriesAndASyntaxError(String error) throws IOException {
+    writeUser(new User("kept", true, List.of()));
+    Path file = writeUser(new User("removed", false, List.of()));
+    var users = new UserDirectory(file, Set::of);
+    UsersFile.updateAccounts(file, accounts -> accounts.users().remove("removed"));
+    writeUser(new User("added", true, List.of()));
+
+    Files.writeString(file, Files.readString(file) + error);
+
+    assertThat(users.findAccount("removed")).isEmpty();
+    assertThat(users.findAccount("added")).isEmpty();
+    assertThat(users.getUser("kept").isAdmin()).isTrue();
+  }
+
   @Test
   void intersectionWithAWildcardKeepsTheTableButNotTheView() {
     var name = new TableName("public", "orders");
