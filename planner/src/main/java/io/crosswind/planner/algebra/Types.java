@@ -132,9 +132,13 @@ public final class Types {
     return IDENTITY_EQUALITY_TYPES.contains(base) || OTHER_ORDERED_TYPES.contains(base);
   }
 
-  /** Lexemes are sorted by their bytes, and SQL_ASCII pads {@code char(n)} elements to n bytes. */
+  /**
+   * Lexemes are sorted by their bytes, and the keys of {@code jsonb} by their lengths in bytes.
+   * SQL_ASCII pads {@code char(n)} elements to n bytes.
+   */
   public static boolean dependsOnEncoding(ValueType type) {
-    return getElementType(type).name().equals("tsvector") || getBaseName(type).equals("bpchar[]");
+    return Set.of("tsvector", "jsonb").contains(getElementType(type).name())
+        || getBaseName(type).equals("bpchar[]");
   }
 
   /** Returns whether the type has an equality but no order. */
