@@ -12,3 +12,4 @@ The leads come from two independent tests of the source connectors.
 | A view with `string_agg` or a floating-point sum counts as deterministic | Reproduced and fixed: bug-order-dependent-views.md | Run |
 | The default locale changes while queries run | A node's stage checks its locale against the plan's (`StageAssumptions`), and the query is planned again | Read |
 | A WAL receiver that lives briefly renews a standby's proof | Not reproduced in 75 s | Run |
+| A table is missing from one of its `copies` | The table fails with 42P01, which names the source, until it is created again. That is kept: the other copies may be the outdated ones | `StageFailureTest.copyWithoutItsTableGivesAnErrorThatNamesItsSource` |

@@ -2,6 +2,7 @@ package io.crosswind.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crosswind.server.http.ApiClient;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -96,6 +98,30 @@ class StageFailureTest {
       for (int count = 0; count < 20; count++) {
         assertThat(cluster.runQuery(0, "TABLE notes")).isEqualTo("1");
         Thread.sleep(100);
+      }
+    }
+  }
+
+  @Test
+  void copyWithoutItsTableGivesAnErrorThatNamesItsSource() throws Exception {
+    try (TestCluster cluster = startWithNotes("copies")) {
+      String definition = "CREATE TABLE notes AS SELECT 1 AS id";
+      for (String source : List.of("crm", "sales")) {
+        cluster.getSource().executeScript(source, definition);
+      }
+      assertThat(cluster.runQuery(0, "TABLE notes")).isEqualTo("1");
+
+      for (String source : List.of("crm", "sales")) {
+        cluster.getSource().executeScript(source, "DROP TABLE notes");
+        // Until the next import, a query may still read the other copy.
+        String answer =
+            await()
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> cluster.runQuery(0, "TABLE notes"), text -> !text.equals("1"));
+        assertThat(answer).contains("42P01", "source \"%s\" has no table".formatted(source));
+
+        cluster.getSource().executeScript(source, definition);
+        assertThat(cluster.runQuery(0, "TABLE notes")).isEqualTo("1");
       }
     }
   }
