@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +21,7 @@ final class VoterSupervisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(VoterSupervisor.class);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
   private static final Duration COMMIT_STALL_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration VOTER_LIST_MISMATCH_TIMEOUT = Duration.ofSeconds(10);
 
   /** A log that fails again after a restart, on a disk that works, is damaged. */
   private static final int DAMAGE_FAILURE_COUNT = 2;
@@ -32,6 +34,7 @@ final class VoterSupervisor {
 
   private long committedIndex;
   private long progressNanos;
+  private @Nullable Long mismatchStartNanos;
   private int failureCount;
   private long recoveryIndex;
   private boolean isClosed;
@@ -74,6 +77,11 @@ final class VoterSupervisor {
         voter.stop();
         LOGGER.info(
             "the query log was upgraded without this node; moved the old copy to {}",
+            voter.moveStorageAside());
+      } else if (hasDamagedVoterList()) {
+        voter.stop();
+        LOGGER.warn(
+            "this node's query log lists other voters than the leader's; moved it to {}",
             voter.moveStorageAside());
       } else if (voter.isStarted()) {
         voter.maintainLog();
@@ -126,6 +134,27 @@ final class VoterSupervisor {
           "moved the damaged query log to {}; copying it from the leader",
           voter.moveStorageAside());
     }
+  }
+
+  /**
+   * Ratis stores the voters in {@code raft-meta.conf} without a checksum. A follower that has every
+   * committed entry must list the leader's voters, once the gossip has caught up.
+   */
+  private boolean hasDamagedVoterList() {
+    RaftVoter.State state = voter.getState();
+    if (state.followedLeader() == null
+        || !voter.isLogComplete()
+        || findIndependentLeader()
+            .filter(leader -> !leader.activeVoters().equals(state.voters()))
+            .isEmpty()) {
+      mismatchStartNanos = null;
+      return false;
+    }
+    if (mismatchStartNanos == null) {
+      mismatchStartNanos = System.nanoTime();
+    }
+    return System.nanoTime() - mismatchStartNanos > VOTER_LIST_MISMATCH_TIMEOUT.toNanos()
+        && state.committedIndex() >= membership.getHighestCommittedIndex();
   }
 
   /** Returns a leader that has a majority without this node, and thus every committed entry. */

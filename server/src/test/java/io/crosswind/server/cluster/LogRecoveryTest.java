@@ -7,9 +7,13 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Bytes;
+import com.google.common.reflect.Reflection;
+import io.crosswind.server.cluster.raft.ElectionPolicy;
+import io.crosswind.server.cluster.raft.RaftVoter;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.TestConfigs;
+import io.crosswind.server.exchange.TcpExchange;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryState;
 import java.io.IOException;
@@ -63,6 +67,40 @@ class LogRecoveryTest {
     assertNoLeader("n0");
     startNodes("n2");
     assertSaved("acknowledged", VOTERS);
+  }
+
+  @Test
+  void abstainsIfASegmentBecomesUnreadableAfterItsInspection() throws IOException {
+    startCluster(1);
+    saveQuery("n0", "acknowledged", "SELECT 1");
+    crashNodes("n0");
+    Path segment = listFiles("n0", "log_inprogress.*").getFirst();
+    int offset = Files.readString(segment, StandardCharsets.ISO_8859_1).indexOf("acknowledged");
+    // The voter calls canLeadAlone between its own read of the segment and that of Ratis.
+    ElectionPolicy policy =
+        Reflection.newProxy(
+            ElectionPolicy.class,
+            (_, method, _) -> {
+              if (!method.getName().equals("canLeadAlone")) {
+                return false;
+              }
+              flipBit(segment, offset);
+              return true;
+            });
+    try (var exchange =
+        new TcpExchange(TestConfigs.createConfig(directory, 1, "sources: []"), "n0")) {
+      var state =
+          new ClusterState(new ReportArchive(directory.resolve("reports"), 1 << 20), () -> {});
+      var voter =
+          new RaftVoter(
+              "n0", directory.resolve("n0", "query-log"), exchange, state, policy, () -> {});
+      voter.start(List.of(), 0);
+      try {
+        assertThat(voter.isLogComplete()).isFalse();
+      } finally {
+        voter.stop();
+      }
+    }
   }
 
   @Test
@@ -299,6 +337,27 @@ class LogRecoveryTest {
     waitUntil(() -> Files.exists(directory.resolve("n2", "query-log.damaged")));
     saveOnAllVoters("after repair");
     assertSaved("large0", VOTERS);
+  }
+
+  @Test
+  void replacesALogWhoseStoredConfigurationIsDamaged() throws IOException {
+    startCluster(3);
+    saveOnAllVoters("first");
+    compactLog();
+    stopNodes("n1");
+    Path configurationFile = listFiles("n1", "raft-meta.conf").getFirst();
+    flipBit(
+        configurationFile,
+        Files.readString(configurationFile, StandardCharsets.ISO_8859_1).indexOf("n1"));
+
+    startNodes("n1");
+    saveOnAllVoters("after damage");
+    waitUntil(() ->
+        getMembership("n1").findStatus("n1").orElseThrow().role().activeVoters().contains("n1"));
+    saveOnAllVoters("after repair");
+    stopNodes("n0");
+    saveQuery("n1", "after failover", "SELECT 1");
+    assertSaved("first", "n1", "n2");
   }
 
   @Test

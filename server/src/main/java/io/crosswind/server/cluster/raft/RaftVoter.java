@@ -188,9 +188,15 @@ public final class RaftVoter {
             .build();
     try {
       server.start();
-      instance =
+      var started =
           new Instance(
               server, server.getDivision(GROUP_ID), stateMachine, new ConcurrentHashMap<>());
+      if (stored.lastEntry() != null
+          && readState(started).lastIndex() < stored.lastEntry().getIndex()) {
+        // Ratis has truncated a segment after a read error that the inspection did not get.
+        directory.setIncomplete(true);
+      }
+      instance = started;
       transport.setServer(server);
     } catch (IOException | RuntimeException failure) {
       server.close();
