@@ -1,8 +1,6 @@
 package io.crosswind.testbed.faults;
 
-import java.util.Collections;
 import java.util.EnumSet;
-import java.util.Set;
 
 /** The kinds of fault. */
 enum Fault {
@@ -71,6 +69,11 @@ enum Fault {
     };
   }
 
+  /** Returns whether this fault affects the processes, disk or clock of one node. */
+  boolean isNodeLocal() {
+    return scope == Scope.ONE_NODE && !needsWan();
+  }
+
   boolean losesDisk() {
     return this == EMPTY_DISK || this == OLD_DISK;
   }
@@ -80,30 +83,23 @@ enum Fault {
   }
 
   /**
-   * Returns whether this fault and {@code other} may overlap on different targets. No promise
-   * covers two lost logs, or a log that is rolled back while the nodes that know of it are down.
+   * Returns whether this fault and {@code other} may overlap on different targets. Two lost disks
+   * are a majority of the voters, and the two faults of link quality set the same queues.
    */
   boolean canOverlap(Fault other) {
-    Set<Fault> both = EnumSet.of(this, other);
-    if (scope == Scope.SOURCE || other.scope == Scope.SOURCE) {
-      return true;
-    }
-    // A restart of all nodes would undo any fault of one node's process.
-    if (both.contains(KILL_ALL_NODES)) {
-      return needsWan() || other.needsWan();
-    }
-    if (both.contains(OLD_DISK)) {
-      return !Collections.disjoint(
-          both,
-          EnumSet.of(
-              KILL_PRIVATE_POSTGRES,
-              PAUSE_PRIVATE_POSTGRES,
-              CUT_GATEWAY,
-              SPLIT_PAIR,
-              LOSSY_LINK,
-              SLOW_LINKS));
-    }
-    return !EnumSet.of(EMPTY_DISK, CORRUPT_LOG).containsAll(both)
-        && !EnumSet.of(LOSSY_LINK, SLOW_LINKS).containsAll(both);
+    return !(losesDisk() && other.losesDisk())
+        && !EnumSet.of(LOSSY_LINK, SLOW_LINKS).containsAll(EnumSet.of(this, other));
+  }
+
+  /** Returns whether this fault alone can make a source or the quorum unavailable. */
+  boolean canCauseOutage() {
+    return EnumSet.of(
+            KILL_ALL_NODES,
+            PARTITION_REGION,
+            CRASH_SOURCE,
+            PAUSE_SOURCE,
+            DROP_CONNECTIONS,
+            REWRITE_TABLE)
+        .contains(this);
   }
 }

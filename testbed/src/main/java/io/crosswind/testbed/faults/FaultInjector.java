@@ -1,5 +1,6 @@
 package io.crosswind.testbed.faults;
 
+import static com.google.common.util.concurrent.Uninterruptibles.awaitUninterruptibly;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import com.google.common.collect.Range;
@@ -12,6 +13,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -84,14 +86,21 @@ final class FaultInjector {
       queue.remove();
     }
     List<Runnable> tasks = new ArrayList<>();
+    var pendingNodeFaults =
+        new CountDownLatch(
+            (int) round.stream().filter(planned -> planned.fault().isNodeLocal()).count());
     int firstHoldMillis = 0;
     for (PlannedFault planned : round) {
       int millis = random.nextInt(holdMillis.lowerEndpoint(), holdMillis.upperEndpoint());
       int delayMillis =
           random.nextInt(1 + Math.min(firstHoldMillis, holdMillis.upperEndpoint() - millis));
       firstHoldMillis = tasks.isEmpty() ? millis : firstHoldMillis;
-      tasks.add(
-          () -> injectFault(planned, Duration.ofMillis(delayMillis), Duration.ofMillis(millis)));
+      tasks.add(() ->
+          injectFault(
+              planned,
+              Duration.ofMillis(delayMillis),
+              Duration.ofMillis(millis),
+              pendingNodeFaults));
     }
     Parallel.runForEach(tasks, Runnable::run);
     Parallel.runForEach(fleet.getNodes(), CrosswindNode::waitUntilHealthy);
@@ -143,9 +152,20 @@ final class FaultInjector {
         });
   }
 
-  private void injectFault(PlannedFault planned, Duration delay, Duration hold) {
+  private void injectFault(
+      PlannedFault planned, Duration delay, Duration hold, CountDownLatch pendingNodeFaults) {
     sleepUninterruptibly(delay);
-    planned.preparation().run();
+    try {
+      planned.preparation().run();
+    } finally {
+      if (planned.fault().isNodeLocal()) {
+        pendingNodeFaults.countDown();
+      }
+    }
+    if (planned.fault() == Fault.KILL_ALL_NODES) {
+      // The round's faults of single nodes begin first, because they need running processes.
+      awaitUninterruptibly(pendingNodeFaults);
+    }
     FaultTimeline.Entry entry = beginFault(planned.fault(), planned.target(), planned.role(), hold);
     planned.action().accept(hold);
     entry.markEnded();

@@ -2,6 +2,7 @@ package io.crosswind.testbed.faults;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
@@ -31,9 +32,11 @@ final class FaultRun implements AutoCloseable {
   /** Which faults to inject, how many in all and at once, and the range of their durations. */
   record Schedule(
       List<Fault> kinds, int faultCount, int maxOverlapCount, Range<Integer> holdMillis) {
-    /** A client of a failed node waits for the whole fault, which must not look like a stall. */
+    /** Returns the longest wait that {@link FaultTimeline#isStalled} may excuse. */
     Duration getStallTimeout() {
-      return Duration.ofMillis(Math.max(60_000, holdMillis.upperEndpoint())).plusSeconds(30);
+      return Comparators.max(
+          FaultTimeline.STALL_TIMEOUT,
+          FaultTimeline.RECOVERY_TIMEOUT.plusMillis(holdMillis.upperEndpoint()));
     }
   }
 
@@ -95,7 +98,7 @@ final class FaultRun implements AutoCloseable {
               new SplittableRandom(~seed));
       var injector =
           new FaultInjector(
-              new NodeFaults(fleet, disks),
+              new NodeFaults(fleet, disks, new NodeRestarts()),
               new SourceFaults(fleet, generator.listAllTables(), log),
               targeting,
               timeline,

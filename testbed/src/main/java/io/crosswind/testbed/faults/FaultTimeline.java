@@ -21,6 +21,11 @@ final class FaultTimeline {
     }
   }
 
+  static final Duration STALL_TIMEOUT = Duration.ofSeconds(90);
+
+  /** The time after an outage within which the queries that it has blocked must end. */
+  static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
+
   /** The time within which a restarted node must have the second copies of results again. */
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(2);
 
@@ -56,6 +61,31 @@ final class FaultTimeline {
         .anyMatch(index ->
             losses.get(index).startNanos - REPAIR_TIMEOUT.toNanos()
                 < losses.get(index - 1).endNanos.get());
+  }
+
+  /**
+   * Returns whether a wait from {@code startNanos} to {@code endNanos} exceeds {@link
+   * #STALL_TIMEOUT} without a recent outage of a source, of the quorum, or of one of {@code
+   * requiredNodeIds}.
+   */
+  boolean isStalled(long startNanos, long endNanos, Set<String> requiredNodeIds) {
+    if (endNanos - startNanos <= STALL_TIMEOUT.toNanos()) {
+      return false;
+    }
+    List<Entry> recentEntries =
+        entries.stream()
+            .filter(entry -> entry.endNanos.get() > endNanos - RECOVERY_TIMEOUT.toNanos())
+            .toList();
+    return recentEntries.stream()
+        .noneMatch(entry ->
+            entry.fault.canCauseOutage()
+                || requiredNodeIds.contains(entry.target)
+                || recentEntries.stream()
+                        .filter(other ->
+                            other.fault.scope != Fault.Scope.SOURCE
+                                && other.isActiveAt(entry.startNanos))
+                        .count()
+                    > 1);
   }
 
   List<Entry> getEntries() {

@@ -83,7 +83,8 @@ final class LongQueryScenario {
         }
         Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(querySeconds / 2));
         timeline.beginFault(fault, target.getId(), TargetRole.ANY);
-        new NodeFaults(fleet, Map.of()).injectFault(fault, target, hold, new SplittableRandom(1));
+        new NodeFaults(fleet, Map.of(), new NodeRestarts())
+            .injectFault(fault, target, hold, new SplittableRandom(1));
         System.out.printf(
             "%n%s of %s for %d s, halfway through queries of %d s%n",
             fault, target.getId(), hold.toSeconds(), querySeconds);

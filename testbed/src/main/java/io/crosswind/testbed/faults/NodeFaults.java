@@ -20,41 +20,46 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** The faults of a node's processes, disk and clock. */
-record NodeFaults(Fleet fleet, Map<String, NodeDisk> disks) {
+record NodeFaults(Fleet fleet, Map<String, NodeDisk> disks, NodeRestarts restarts) {
   private static final Duration OLD_DISK_AGE = Duration.ofSeconds(4);
 
-  /** Returns once the fault is undone. Only a node that it ended is started again. */
+  /** Returns once the fault is undone, except for a restart that another fault delays. */
   void injectFault(Fault fault, CrosswindNode node, Duration hold, RandomGenerator random) {
-    Runnable undo = node::start;
+    List<CrosswindNode> targets = fault == Fault.KILL_ALL_NODES ? fleet.getNodes() : List.of(node);
+    targets.forEach(restarts::beginFault);
+    applyAndUndoFault(fault, node, hold, random);
+    targets.forEach(restarts::endFault);
+  }
+
+  private void applyAndUndoFault(
+      Fault fault, CrosswindNode node, Duration hold, RandomGenerator random) {
+    Runnable undo = () -> {};
     switch (fault) {
-      case KILL_NODE -> node.kill();
-      case STOP_NODE -> node.stop();
-      case KILL_ALL_NODES -> {
-        Parallel.runForEach(fleet.getNodes(), CrosswindNode::kill);
-        undo = () -> fleet.getNodes().forEach(CrosswindNode::start);
-      }
+      case KILL_NODE -> restarts.terminateNode(node, CrosswindNode::kill);
+      case STOP_NODE -> restarts.terminateNode(node, CrosswindNode::stop);
+      case KILL_ALL_NODES ->
+          Parallel.runForEach(
+              fleet.getNodes(), each -> restarts.terminateNode(each, CrosswindNode::kill));
       case PAUSE_NODE -> {
-        node.pause();
-        undo = node::resume;
+        restarts.runUnlessTerminated(node, node::pause);
+        undo = () -> restarts.runUnlessTerminated(node, node::resume);
       }
-      case EMPTY_DISK -> node.destroy();
+      case EMPTY_DISK -> restarts.terminateNode(node, CrosswindNode::destroy);
       case OLD_DISK -> {
-        node.destroy();
+        restarts.terminateNode(node, CrosswindNode::destroy);
         Commands.runCommand(
             "cp", "-aT", getOldDisk().toString(), node.getDataDirectory().toString());
         Commands.runCommand("rm", "-rf", getOldDisk().toString());
       }
       case CORRUPT_LOG -> {
-        node.killWithDescendants();
+        restarts.terminateNode(node, CrosswindNode::killWithDescendants);
         corruptLog(node, random);
       }
-      case KILL_PRIVATE_POSTGRES -> {
-        listDescendants(node).forEach(ProcessHandle::destroyForcibly);
-        undo = () -> {};
-      }
+      case KILL_PRIVATE_POSTGRES -> listDescendants(node).forEach(ProcessHandle::destroyForcibly);
       case PAUSE_PRIVATE_POSTGRES -> {
         List<ProcessHandle> processes = listDescendants(node);
-        Commands.signalProcesses("STOP", processes.stream());
+        restarts.runUnlessTerminated(
+            node, () -> Commands.signalProcesses("STOP", processes.stream()));
         undo =
             () ->
                 Commands.signalProcesses("CONT", processes.stream().filter(ProcessHandle::isAlive));
@@ -68,16 +73,13 @@ record NodeFaults(Fleet fleet, Map<String, NodeDisk> disks) {
         undo = () -> getDisk(node).setFrozen(false);
       }
       case FAILED_WRITES -> {
-        node.setFileWritesAllowed(false);
-        undo = () -> node.setFileWritesAllowed(true);
+        restarts.runUnlessTerminated(node, () -> node.setFileWritesAllowed(false));
+        undo = () -> restarts.runUnlessTerminated(node, () -> node.setFileWritesAllowed(true));
       }
       case CLOCK_SKEW -> {
-        restartWithSkew(node, random);
-        undo =
-            () -> {
-              node.kill();
-              node.start();
-            };
+        restarts.runUnlessTerminated(node, () -> restartWithSkew(node, random));
+        restarts.waitUntilHealthyOrTerminated(node);
+        undo = () -> restarts.terminateNode(node, CrosswindNode::kill);
       }
       default -> throw new IllegalArgumentException(fault + " is not a fault of a node");
     }
@@ -103,7 +105,9 @@ record NodeFaults(Fleet fleet, Map<String, NodeDisk> disks) {
   }
 
   private static List<ProcessHandle> listDescendants(CrosswindNode node) {
-    return ProcessHandle.of(node.getProcessId()).orElseThrow().descendants().toList();
+    return ProcessHandle.of(node.getProcessId()).stream()
+        .flatMap(ProcessHandle::descendants)
+        .toList();
   }
 
   /** An open segment is padded with zeros, so the changed byte is one of those before them. */
@@ -138,7 +142,6 @@ record NodeFaults(Fleet fleet, Map<String, NodeDisk> disks) {
             "FAKETIME_FORCE_MONOTONIC_FIX", "0",
             "FAKETIME_DISABLE_SHM", "1",
             "NO_FAKE_STAT", "1"));
-    node.waitUntilHealthy();
   }
 
   static Optional<Path> findFaketimeLibrary() {

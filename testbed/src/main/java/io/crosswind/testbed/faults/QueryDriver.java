@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -23,8 +24,13 @@ record QueryDriver(
 
   void runQuery(QueryHistory history, CrosswindNode firstNode) {
     if (history.protocol == QueryHistory.Protocol.WIRE) {
+      long startNanos = System.nanoTime();
       WireObserver.executeQuery(
           history, firstNode, ThreadLocalRandom.current().nextBoolean(), stallTimeout);
+      if (timeline.isStalled(startNanos, System.nanoTime(), Set.of(firstNode.getId()))) {
+        history.reportViolation(
+            Promise.NEVER_STALLED, "no reply within " + FaultTimeline.STALL_TIMEOUT);
+      }
     } else {
       submitQuery(history, firstNode);
     }
@@ -42,7 +48,8 @@ record QueryDriver(
     Thread.ofVirtual().start(() -> auditQuery(history, coordinator, 15_000));
 
     if (!retryUntilTrue(() -> runHedged(() -> pollReport(history)))) {
-      history.reportViolation(Promise.NEVER_STALLED, "no final state after " + stallTimeout);
+      history.reportViolation(
+          Promise.NEVER_STALLED, "no final state after " + FaultTimeline.STALL_TIMEOUT);
     } else if (hasResult(history)) {
       readResultWithRetries(history, shuffleNodes());
     }
@@ -110,7 +117,8 @@ record QueryDriver(
   private void readResultWithRetries(QueryHistory history, List<CrosswindNode> servingNodes) {
     if (!retryUntilTrue(
         () -> http.readResult(history, servingNodes) || http.mayResultBeLost(history))) {
-      history.reportViolation(Promise.DURABLE_RESULT, "unreadable for " + stallTimeout);
+      history.reportViolation(
+          Promise.DURABLE_RESULT, "unreadable for " + FaultTimeline.STALL_TIMEOUT);
     }
   }
 
@@ -131,7 +139,8 @@ record QueryDriver(
   private boolean retryUntilTrue(BooleanSupplier attempt) {
     long startNanos = System.nanoTime();
     while (!attempt.getAsBoolean()) {
-      if (System.nanoTime() - startNanos > stallTimeout.toNanos()) {
+      if (System.nanoTime() - startNanos > stallTimeout.toNanos()
+          || timeline.isStalled(startNanos, System.nanoTime(), Set.of())) {
         return false;
       }
       sleepUninterruptibly(RETRY_DELAY);

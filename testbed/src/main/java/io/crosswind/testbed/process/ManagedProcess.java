@@ -34,7 +34,14 @@ public record ManagedProcess(String name, Process process, Path logFile) {
     if (!process.isAlive()) {
       return;
     }
-    Commands.sendSignal(signalName, process.pid());
+    try {
+      Commands.sendSignal(signalName, process.pid());
+    } catch (TestbedException failure) {
+      // Another thread may have stopped the process.
+      if (process.toHandle().isAlive()) {
+        throw failure;
+      }
+    }
     try {
       if (!process.waitFor(EXIT_TIMEOUT)) {
         throw createFailure(
