@@ -8,7 +8,7 @@
 
 **Fix.** It carries those of configured views too, each after its inputs. A user who is granted only the view gets 42501 instead, because the grant now covers the new definition, and the old one may show rows that the edit has hidden.
 
-**Open.** From the code, a takeover still uses the current mapping of a logical table. No fix was attempted: nodes keep one catalog, and the old mapping's sources may be gone.
+**Open.** A takeover still uses the current mapping of a logical table, so its rows are those of a query submitted just after the edit. No fix was attempted: nodes keep one catalog, and the old mapping's sources may be gone. `ViewRecoveryTest.takeoverReadsTheTableMappingOfTheSubmission` is expected to fail.
 
 **Test.** `ViewRecoveryTest.takeoverReadsTheDefinitionOfTheSubmission`, which failed without the fix.
 

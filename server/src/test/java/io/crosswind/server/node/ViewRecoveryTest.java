@@ -12,12 +12,29 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks saved views while nodes stop and start. */
 class ViewRecoveryTest {
+  private enum Relation {
+    SAVED_VIEW,
+    CONFIGURED_VIEW,
+    TABLE
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void takeoverReadsTheDefinitionOfTheSubmission(boolean isConfigured) throws Exception {
+    checkTakeoverOfRedefinedRelation(isConfigured ? Relation.CONFIGURED_VIEW : Relation.SAVED_VIEW);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a node has one catalog", withExceptions = AssertionError.class)
+  void takeoverReadsTheTableMappingOfTheSubmission() throws Exception {
+    checkTakeoverOfRedefinedRelation(Relation.TABLE);
+  }
+
+  private static void checkTakeoverOfRedefinedRelation(Relation relation) throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(3);
         var coordinator = new ApiClient(cluster, 2, "root", "");
         var survivor = new ApiClient(cluster, 0, "root", "");
@@ -31,23 +48,28 @@ class ViewRecoveryTest {
             RETURN 10;
           END $$;
           CREATE VIEW gated AS SELECT wait_for_gate() AS n;
+          CREATE VIEW replacement AS SELECT 20 AS n;
           SELECT pg_advisory_lock(42)
           """);
-      if (isConfigured) {
-        configureReportView(cluster, "SELECT n FROM sales.gated");
-      } else {
-        statement.execute("CREATE VIEW report AS SELECT n FROM sales.gated");
+      switch (relation) {
+        case SAVED_VIEW -> statement.execute("CREATE VIEW report AS SELECT n FROM sales.gated");
+        case CONFIGURED_VIEW -> configureReport(cluster, "views", "sql: SELECT n FROM sales.gated");
+        case TABLE -> configureReport(cluster, "tables", "source: sales, table: gated");
       }
       TestPostgres.waitUntil(() -> coordinator.getPath("/v1/tables").body().contains("report"));
       ApiClient.Response submission = coordinator.postSql("TABLE report");
       TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 1);
 
-      if (isConfigured) {
-        configureReportView(cluster, "SELECT 20 AS n");
+      switch (relation) {
+        case SAVED_VIEW ->
+            statement.execute(
+                "CREATE OR REPLACE VIEW report AS SELECT 2 * n AS n FROM sales.gated");
+        case CONFIGURED_VIEW -> configureReport(cluster, "views", "sql: SELECT 20 AS n");
+        case TABLE -> configureReport(cluster, "tables", "source: sales, table: replacement");
+      }
+      if (relation != Relation.SAVED_VIEW) {
         TestPostgres.waitUntil(
             () -> !describeOutcome(cluster, "EXPLAIN TABLE report").contains("gated"));
-      } else {
-        statement.execute("CREATE OR REPLACE VIEW report AS SELECT 2 * n AS n FROM sales.gated");
       }
       cluster.stopNode(2);
       gate.executeScript("SELECT pg_advisory_unlock(42)");
@@ -101,12 +123,15 @@ class ViewRecoveryTest {
     }
   }
 
-  private static void configureReportView(TestCluster cluster, String sql) throws IOException {
+  private static void configureReport(TestCluster cluster, String section, String keys)
+      throws IOException {
     for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
       cluster.updateConfig(
           nodeIndex,
           text ->
-              text.replace("\nviews:\n", "\nviews:\n  - {name: report, sql: %s}\n".formatted(sql)));
+              text.replace(
+                  "\n%s:\n".formatted(section),
+                  "\n%s:\n  - {name: report, %s}\n".formatted(section, keys)));
     }
   }
 

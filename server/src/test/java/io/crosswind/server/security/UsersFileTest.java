@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UsersFileTest {
   private static final ScramVerifier VERIFIER = ScramVerifier.fromPassword("secret");
@@ -139,6 +140,20 @@ class UsersFileTest {
     assertThat(users.findAccount("removed")).isEmpty();
     assertThat(users.findAccount("added")).isEmpty();
     assertThat(users.getUser("kept").isAdmin()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "no entry is readable", withExceptions = AssertionError.class)
+  void appliesARemovalInAFileWithAMisspelledUsersKey() throws IOException {
+    writeUser(new User("kept", true, List.of()));
+    Path file = writeUser(new User("removed", false, List.of()));
+    var users = new UserDirectory(file, Set::of);
+    UsersFile.updateAccounts(file, accounts -> accounts.users().remove("removed"));
+
+    Files.writeString(file, Files.readString(file).replace("users:", "user:"));
+
+    assertThat(users.findAccount("kept")).isPresent();
+    assertThat(users.findAccount("removed")).isEmpty();
   }
 
   @Test
