@@ -7,9 +7,11 @@ BY.
 
 **Cause.** The fix of optimizer-18 reused a volatile key everywhere. PostgreSQL does so only if its plan has a later projection.
 
-**Fix.** A volatile key is reused only after a sort, or after a window whose result the parent query reads. A result that only a more
-distant query leaves unread still counts as read.
+**Fix.** A volatile key is reused only after a sort, or after a window that PostgreSQL evaluates. The first fix asked only whether the parent
+query names the window's result, which was wrong below another subquery, a join, UNION ALL, EXISTS or a view. The translation now leaves a
+placeholder, which `VolatileWindowKeys` resolves on the whole query by PostgreSQL's rules for unused outputs. A use that only constant folding
+or join removal deletes in PostgreSQL still counts; those depend on its plan.
 
-**Test.** `CasesTest` with `cases/volatility.sql`.
+**Test.** `CasesTest` with `cases/volatility.sql` and `cases/volatile-window-keys.sql`.
 
-**Cost.** None expected; not measured.
+**Cost.** One more traversal of each query; not measured.

@@ -58,7 +58,8 @@ public final class Normalizer {
    * materialized.
    */
   public static Relation flatten(Relation query, VariableAllocator allocator) {
-    return CommonTables.inlineCheapTables(new ColumnPruner().pruneColumns(query), allocator);
+    return CommonTables.inlineCheapTables(
+        new ColumnPruner().pruneColumns(VolatileWindowKeys.resolveReferences(query)), allocator);
   }
 
   private Relation applyRules() {

@@ -88,7 +88,9 @@ public final class QueryBinder {
     binder.findSharedParameters();
     Relation relation =
         Relations.rewrite(
-            Relations.rewriteScalars(request.relation(), binder::bindNode), binder::bindScan);
+            Relations.rewriteScalars(
+                VolatileWindowKeys.resolveReferences(request.relation()), binder::bindNode),
+            binder::bindScan);
     binder.checkClocks();
     for (Map.Entry<Parameter, Integer> shared : binder.sharedTableIds.entrySet()) {
       Scalar value = binder.bindParameter(shared.getKey());

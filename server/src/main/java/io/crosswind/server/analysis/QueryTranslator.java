@@ -21,6 +21,7 @@ import io.crosswind.planner.algebra.SortKey;
 import io.crosswind.planner.algebra.Volatility;
 import io.crosswind.planner.algebra.WindowCall;
 import io.crosswind.planner.algebra.WindowFrame;
+import io.crosswind.planner.rules.VolatileWindowKeys;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -165,7 +167,7 @@ final class QueryTranslator {
                 .flatMap(List::stream)
                 .map(this::findTargetIndex)
                 .toList());
-    reuseKeys(computedKeys, !clauses.isEmpty() && hasUsedWindowCall());
+    reuseKeys(computedKeys, this::createWindowKeyReference);
     Map<List<List<?>>, Window> windows = new LinkedHashMap<>();
     Map<List<TreeNode>, List<SortKey>> orders = new HashMap<>();
     for (TreeNode clause : clauses) {
@@ -219,7 +221,9 @@ final class QueryTranslator {
     if (!expandsLate) {
       earlyIndexes.addAll(setIndexes);
     }
-    reuseKeys(computeTargets(earlyIndexes), !sortIndexes.isEmpty());
+    reuseKeys(
+        computeTargets(earlyIndexes),
+        sortIndexes.isEmpty() ? Assignment::value : Assignment::variable);
     if (query.isTrue("hasDistinctOn")) {
       List<SortKey> order = translateOrder(query.getNodes("sortClause"));
       relation = new DistinctOn(relation, listKeys(distinctClauses), order);
@@ -276,40 +280,48 @@ final class QueryTranslator {
   /**
    * Like PostgreSQL, reads a computed key wherever a later expression repeats it.
    *
-   * @param hasLaterProjection whether PostgreSQL computes the other volatile targets after {@code
-   *     keys}
+   * @param volatileReference returns the expression that replaces a repetition of a volatile key
    */
-  private void reuseKeys(List<Assignment> keys, boolean hasLaterProjection) {
+  private void reuseKeys(List<Assignment> keys, Function<Assignment, Scalar> volatileReference) {
     for (Assignment key : keys) {
-      if (Scalars.returnsSet(key.value())
-          || (hasLaterProjection && Scalars.isVolatile(key.value()))) {
-        mapOutputs(value -> replaceValue(value, key));
+      if (Scalars.returnsSet(key.value())) {
+        mapOutputs(value -> replaceValue(value, key.value(), key.variable()));
+      } else if (Scalars.isVolatile(key.value())) {
+        Scalar reference = volatileReference.apply(key);
+        values.replaceAll(value -> replaceValue(value, key.value(), reference));
+        Scalar operand = VolatileWindowKeys.createReference(key, List.of(key.variable()));
+        mapWindowOperands(value -> replaceValue(value, key.value(), operand));
       }
     }
   }
 
-  /** PostgreSQL removes the windows of a subquery if nothing reads their results. */
-  private boolean hasUsedWindowCall() {
-    Set<Variable> used = new HashSet<>();
-    for (int index = 0; index < targets.size(); index++) {
-      if (targets.get(index).getInt("ressortgroupref") != 0 || !scope.isOutputUnused(index + 1)) {
-        Scalars.collectVariables(values.get(index), used);
-      }
-    }
-    return scope.windowCalls.values().stream()
-        .flatMap(List::stream)
-        .anyMatch(call -> used.contains(call.variable()));
+  private Scalar createWindowKeyReference(Assignment key) {
+    boolean isSortKey =
+        query.getNodes("sortClause").stream()
+            .anyMatch(clause -> values.get(findTargetIndex(clause)).equals(key.variable()));
+    return isSortKey
+        ? key.variable()
+        : VolatileWindowKeys.createReference(
+            key,
+            scope.windowCalls.values().stream()
+                .flatMap(List::stream)
+                .map(WindowCall::variable)
+                .toList());
   }
 
-  private static Scalar replaceValue(Scalar scalar, Assignment assignment) {
-    return scalar.equals(assignment.value())
-        ? assignment.variable()
-        : Scalars.mapOperands(scalar, operand -> replaceValue(operand, assignment));
+  private static Scalar replaceValue(Scalar scalar, Scalar target, Scalar replacement) {
+    return scalar.equals(target)
+        ? replacement
+        : Scalars.mapOperands(scalar, operand -> replaceValue(operand, target, replacement));
   }
 
   /** Maps the targets and the operands of the window calls. */
   private void mapOutputs(UnaryOperator<Scalar> mapper) {
     values.replaceAll(mapper);
+    mapWindowOperands(mapper);
+  }
+
+  private void mapWindowOperands(UnaryOperator<Scalar> mapper) {
     for (List<WindowCall> windowCalls : scope.windowCalls.values()) {
       windowCalls.replaceAll(call ->
           new WindowCall(

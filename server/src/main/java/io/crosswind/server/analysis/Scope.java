@@ -2,7 +2,6 @@ package io.crosswind.server.analysis;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import io.crosswind.planner.algebra.AggregateCall;
 import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.Scalar.Variable;
@@ -10,7 +9,6 @@ import io.crosswind.planner.algebra.WindowCall;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -80,22 +78,6 @@ final class Scope {
       referencedAttributes = collectReferences();
     }
     return referencedAttributes.getOrDefault(entryIndex, Set.of());
-  }
-
-  /**
-   * Returns whether this is a subquery in FROM whose output {@code number} its parent never reads.
-   */
-  @SuppressWarnings("ReferenceEquality")
-  boolean isOutputUnused(int number) {
-    if (parent == null || parent.query.hasField("setOperations")) {
-      return false;
-    }
-    int entryIndex =
-        1
-            + Iterables.indexOf(
-                parent.query.getNodes("rtable"), entry -> entry.findNode("subquery") == query);
-    return entryIndex > 0
-        && Collections.disjoint(parent.listReferencedAttributes(entryIndex), List.of(0, number));
   }
 
   private Map<Integer, Set<Integer>> collectReferences() {
