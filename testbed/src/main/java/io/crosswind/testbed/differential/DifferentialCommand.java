@@ -119,7 +119,7 @@ public final class DifferentialCommand implements Callable<Integer> {
       List<TestTable> tables = new SchemaGenerator(seed).generateTables();
       try (Fleet fleet =
           TestCluster.startFleet(
-              tables, layout, versions, outputDirectory.resolve("seed-" + seed))) {
+              tables, seed, layout, versions, outputDirectory.resolve("seed-" + seed))) {
         var stopwatch = Stopwatch.createStarted();
         run.checkQueries(fleet, generator, tables, seed, queryCount, connectionCount);
         System.out.printf("-- seed %d took %s; so far %s%n", seed, stopwatch, run.formatSummary());

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
@@ -33,6 +34,7 @@ final class DifferentialRun {
 
   private static final Duration REFERENCE_TIMEOUT = Duration.ofMillis(250);
   private static final Duration WORKLOAD_REFERENCE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration MEMORY_REFERENCE_TIMEOUT = Duration.ofSeconds(30);
   private static final long QUERY_SEEDS_PER_SCHEMA = 1_000_000_007L;
 
   private final List<PlanVariant> variants;
@@ -74,7 +76,10 @@ final class DifferentialRun {
         schemaSeed * QUERY_SEEDS_PER_SCHEMA,
         queryCount,
         seed -> generator.generateQuery(tables, seed),
-        REFERENCE_TIMEOUT,
+        generator == GeneratorKind.SPECIAL_VALUES
+            ? DifferentialRun::createOutputSettings
+            : DifferentialRun::createSessionSettings,
+        generator == GeneratorKind.MEMORY ? MEMORY_REFERENCE_TIMEOUT : REFERENCE_TIMEOUT,
         connectionCount);
   }
 
@@ -85,6 +90,7 @@ final class DifferentialRun {
         firstSeed,
         queries.size(),
         seed -> Fragment.of(queries.get((int) (seed - firstSeed))),
+        DifferentialRun::createSessionSettings,
         WORKLOAD_REFERENCE_TIMEOUT,
         connectionCount);
   }
@@ -94,6 +100,7 @@ final class DifferentialRun {
       long firstSeed,
       int queryCount,
       LongFunction<Fragment> generator,
+      Function<Choices, Map<String, String>> settingsGenerator,
       Duration referenceTimeout,
       int connectionCount) {
     var nextIndex = new AtomicInteger();
@@ -105,7 +112,11 @@ final class DifferentialRun {
             for (int index = nextIndex.getAndIncrement();
                 index < queryCount && !hasTooManyDifferences();
                 index = nextIndex.getAndIncrement()) {
-              checkQuery(checker, generator.apply(firstSeed + index), firstSeed + index);
+              checkQuery(
+                  checker,
+                  generator.apply(firstSeed + index),
+                  settingsGenerator,
+                  firstSeed + index);
             }
           } catch (SQLException failure) {
             throw new TestbedException("cannot close a connection", failure);
@@ -135,17 +146,21 @@ final class DifferentialRun {
             skippedStates);
   }
 
-  private void checkQuery(QueryChecker checker, Fragment original, long seed) {
+  private void checkQuery(
+      QueryChecker checker,
+      Fragment original,
+      Function<Choices, Map<String, String>> settingsGenerator,
+      long seed) {
     var choices = new Choices(~seed);
     Fragment query =
         choices.drawChance(SIMPLIFIED_PERCENT)
             ? simplifyRandomly(checker, original, choices)
             : original;
     String sql = query.toString();
-    Map<String, String> sessionSettings = createSessionSettings(choices);
+    Map<String, String> sessionSettings = settingsGenerator.apply(choices);
     QueryOutcome expected = checker.executeOnReference(sql, sessionSettings);
-    // Whether a query fails in planning or at run time may depend on the plan.
-    if (expected instanceof QueryOutcome.Failed failed) {
+    if (expected instanceof QueryOutcome.Failed failed
+        && !QueryChecker.isErrorRequired(sql, failed)) {
       skippedStates.add(failed.sqlState());
       return;
     }
@@ -209,6 +224,17 @@ final class DifferentialRun {
         difference.description().lines().findFirst().orElse("").replaceAll("\".*?\"|\\d+", "");
     return difference.kind().equals("rows")
         || errorMessages.add(message, 1) < MAX_REPORTS_PER_ERROR;
+  }
+
+  private static Map<String, String> createOutputSettings(Choices choices) {
+    Map<String, String> settings = createSessionSettings(choices);
+    if (choices.drawChance(30)) {
+      settings.put(SettingsSession.DATE_STYLE, choices.pickText("SQL, DMY", "German", "Postgres"));
+    }
+    if (choices.drawChance(20)) {
+      settings.put("extra_float_digits", "-12");
+    }
+    return settings;
   }
 
   private static Map<String, String> createSessionSettings(Choices choices) {

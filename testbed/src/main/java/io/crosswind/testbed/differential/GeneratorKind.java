@@ -5,12 +5,16 @@ import java.util.List;
 /** The generators of random queries. */
 enum GeneratorKind {
   GENERAL,
-  PRECONDITIONS;
+  PRECONDITIONS,
+  SPECIAL_VALUES,
+  MEMORY;
 
   Fragment generateQuery(List<TestTable> tables, long seed) {
     return switch (this) {
       case GENERAL -> QueryGenerator.generateQuery(tables, seed);
-      case PRECONDITIONS -> PreconditionGenerator.generateQuery(tables, seed);
+      case PRECONDITIONS -> GrammarGenerator.generateQuery("QUERY", tables, seed);
+      case SPECIAL_VALUES -> GrammarGenerator.generateQuery("VALUE_QUERY", tables, seed);
+      case MEMORY -> GrammarGenerator.generateQuery("MEMORY_QUERY", tables, seed);
     };
   }
 }

@@ -2,12 +2,14 @@ package io.crosswind.testbed.differential;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import io.crosswind.testbed.client.AnswerComparator;
 import io.crosswind.testbed.client.QueryOutcome;
 import io.crosswind.testbed.fleet.CrosswindNode;
 import io.crosswind.testbed.fleet.PostgresServer;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -19,6 +21,13 @@ final class QueryChecker implements AutoCloseable {
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(30);
   private static final String QUERY_CANCELED = "57014";
   private static final int MAX_SHRINK_ATTEMPT_COUNT = 300;
+  private static final int MIN_NODE_TIMEOUT_FACTOR = 6;
+
+  /**
+   * Starts a query whose errors do not depend on the plan. It must fail if the reference does, and
+   * otherwise succeed without a restart, which would hide a spurious error.
+   */
+  private static final String STRICT_MARKER = "/*strict*/";
 
   private final SettingsSession reference;
   private final SettingsSession node;
@@ -38,13 +47,34 @@ final class QueryChecker implements AutoCloseable {
   }
 
   QueryChecker(PostgresServer referenceServer, CrosswindNode crosswindNode) {
-    this(referenceServer, REFERENCE_TIMEOUT, crosswindNode);
+    this(referenceServer, REFERENCE_TIMEOUT, crosswindNode, NODE_TIMEOUT);
   }
 
   QueryChecker(
       PostgresServer referenceServer, Duration referenceTimeout, CrosswindNode crosswindNode) {
+    this(
+        referenceServer,
+        referenceTimeout,
+        crosswindNode,
+        Comparators.max(NODE_TIMEOUT, referenceTimeout.multipliedBy(MIN_NODE_TIMEOUT_FACTOR)));
+  }
+
+  private QueryChecker(
+      PostgresServer referenceServer,
+      Duration referenceTimeout,
+      CrosswindNode crosswindNode,
+      Duration nodeTimeout) {
     reference = new SettingsSession(referenceServer::openAdminConnection, referenceTimeout);
-    node = new SettingsSession(crosswindNode::openConnection, NODE_TIMEOUT);
+    node = new SettingsSession(crosswindNode::openConnection, nodeTimeout);
+  }
+
+  /**
+   * Returns whether a node must fail like the reference. Timeouts, invalid syntax and undefined or
+   * ambiguous columns are excepted.
+   */
+  static boolean isErrorRequired(String sql, QueryOutcome.Failed expected) {
+    return sql.startsWith(STRICT_MARKER)
+        && !List.of(QUERY_CANCELED, "42601", "42702", "42703").contains(expected.sqlState());
   }
 
   QueryOutcome executeOnReference(String sql, Map<String, String> sessionSettings) {
@@ -67,7 +97,19 @@ final class QueryChecker implements AutoCloseable {
     String kind = actual instanceof QueryOutcome.Failed failed ? failed.sqlState() : "rows";
     return AnswerComparator.EXACT
         .findDifference(sql, expected, actual)
+        .or(() -> findRestart(sql, settings))
         .map(description -> new Difference(sql, settings, kind, description));
+  }
+
+  private Optional<String> findRestart(String sql, Map<String, String> settings) {
+    return sql.startsWith(STRICT_MARKER)
+            && node.executeQuery("EXPLAIN ANALYZE " + sql, settings)
+                instanceof QueryOutcome.Succeeded(var plan, _)
+        ? plan.rows().stream()
+            .map(List::toString)
+            .filter(line -> line.contains("restart after"))
+            .findFirst()
+        : Optional.empty();
   }
 
   /** Returns the smallest form of {@code query} that still shows the same kind of difference. */

@@ -1,5 +1,6 @@
 package io.crosswind.testbed.differential;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.crosswind.testbed.client.Answer;
 import io.crosswind.testbed.client.JdbcClient;
@@ -21,6 +22,9 @@ final class SettingsSession implements AutoCloseable {
   /** Precedes a string literal that is sent as a bound parameter. */
   static final String PARAMETER_MARKER = "/*bound*/";
 
+  /** This setting applies only to queries without parameters. */
+  static final String DATE_STYLE = "DateStyle";
+
   private static final Pattern PARAMETER =
       Pattern.compile(Pattern.quote(PARAMETER_MARKER) + "'((?:[^']|'')*+)'");
   private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(5);
@@ -39,7 +43,13 @@ final class SettingsSession implements AutoCloseable {
   /** Reports the OID of a user-defined type as 0, because it differs from server to server. */
   QueryOutcome executeQuery(String sql, Map<String, String> settings) {
     try {
-      Answer answer = readAnswer(prepareConnection(settings), sql);
+      Connection prepared =
+          prepareConnection(Maps.filterKeys(settings, name -> !name.equals(DATE_STYLE)));
+      String dateStyle = settings.get(DATE_STYLE);
+      Answer answer =
+          dateStyle == null
+              ? readAnswer(prepared, sql)
+              : readAnswerInStyle(prepared, sql, dateStyle);
       List<Integer> typeOids =
           answer.columnTypeOids().stream().map(oid -> oid < FIRST_USER_OID ? oid : 0).toList();
       return new QueryOutcome.Succeeded(
@@ -66,6 +76,18 @@ final class SettingsSession implements AutoCloseable {
         statement.setObject(index + 1, values.get(index), Types.OTHER);
       }
       return JdbcClient.readAnswer(statement.executeQuery());
+    }
+  }
+
+  /** The driver closes a connection whose {@code DateStyle} is not ISO at the end of a request. */
+  private static Answer readAnswerInStyle(Connection openConnection, String sql, String dateStyle)
+      throws SQLException {
+    try (var statement = openConnection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      statement.execute(
+          "SET DateStyle = '%s'; %s; SET DateStyle = 'ISO, MDY'".formatted(dateStyle, sql));
+      statement.getMoreResults();
+      return JdbcClient.readAnswer(statement.getResultSet());
     }
   }
 

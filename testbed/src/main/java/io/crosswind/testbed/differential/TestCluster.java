@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Streams;
 import io.crosswind.testbed.fleet.ClusterSpec;
 import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.fleet.FleetSpec;
@@ -43,9 +44,17 @@ final class TestCluster {
 
   private TestCluster() {}
 
-  /** Also writes each server's script to {@code logDirectory}, for reproducing a difference. */
+  /**
+   * Also writes each server's script to {@code logDirectory}, for reproducing a difference.
+   *
+   * @param seed determines the sources of the {@link ScriptedTables}
+   */
   static Fleet startFleet(
-      List<TestTable> tables, Layout layout, PostgresVersions versions, Path logDirectory) {
+      List<TestTable> tables,
+      long seed,
+      Layout layout,
+      PostgresVersions versions,
+      Path logDirectory) {
     List<String> regions = Topology.createFiveRegions().regions();
     List<SourceSpec> sources =
         IntStream.range(0, ALL_SOURCES.size())
@@ -64,11 +73,21 @@ final class TestCluster {
     try {
       recreateDatabase(fleet.getServer(C_LOCALE_SOURCE), "LOCALE_PROVIDER libc LOCALE 'C'");
       recreateDatabase(fleet.getServer(LATIN1_SOURCE), "ENCODING 'LATIN1' LOCALE 'C'");
-      runScript(fleet, fleet.getReference(), tables.stream().map(TestTable::formatReferenceScript));
-      Parallel.runForEach(ALL_SOURCES, source -> loadSource(fleet, source, tables));
+      List<ScriptedTables> scripted = ScriptedTables.placeTables(seed);
+      runScript(
+          fleet,
+          fleet.getReference(),
+          Stream.concat(
+              tables.stream().map(TestTable::formatReferenceScript),
+              scripted.stream().map(ScriptedTables::formatReferenceScript)));
+      Parallel.runForEach(ALL_SOURCES, source -> loadSource(fleet, source, tables, scripted));
+      var placements =
+          Stream.concat(
+              tables.stream().map(TestTable::toPlacement),
+              scripted.stream().flatMap(each -> each.listPlacements().stream()));
       fleet.startCluster(
           versions.configureCluster(
-              new ClusterSpec(layout, tables.stream().map(TestTable::toPlacement).toList())
+              new ClusterSpec(layout, placements.toList())
                   .withConfiguration("planner", Map.of("trust_statistics", true))
                   // False statistics make the predicted wait meaningless.
                   .withConfiguration("limits", Map.of("max_queue_ms", Integer.MAX_VALUE))));
@@ -79,7 +98,8 @@ final class TestCluster {
     }
   }
 
-  private static void loadSource(Fleet fleet, String source, List<TestTable> tables) {
+  private static void loadSource(
+      Fleet fleet, String source, List<TestTable> tables, List<ScriptedTables> scripted) {
     String defaults =
         """
         ALTER DATABASE %1$s SET timezone = 'Australia/Lord_Howe';
@@ -94,7 +114,13 @@ final class TestCluster {
                 table.partitions().stream()
                     .filter(partition -> partition.source().equals(source))
                     .map(table::formatSourceScript));
-    runScript(fleet, fleet.getServer(source), Stream.concat(scripts, Stream.of(defaults)));
+    runScript(
+        fleet,
+        fleet.getServer(source),
+        Streams.concat(
+            scripts,
+            scripted.stream().map(each -> each.formatSourceScript(source)),
+            Stream.of(defaults)));
   }
 
   private static void runScript(Fleet fleet, PostgresServer server, Stream<String> statements) {

@@ -1,6 +1,6 @@
 -- A grammar of queries at the preconditions of rewrites. "-- rule NAME" starts the alternatives for {NAME}, each of which ends with ";".
 -- [x|y] is a choice. {A}, {B} and {C} are tables; {V} is a column of {A}, and {W} a comparable one of {B}.
--- {PARTITION} and {ORDER} keep their first expansion throughout a query.
+-- {PARTITION} and {ORDER} keep their first expansion throughout a query. <<3 x#>> is the list x1, x2, x3.
 
 -- rule QUERY
 {BARRIER_QUERY};
@@ -45,6 +45,7 @@ numnode((CASE WHEN v.id % 3 = 0 THEN 'a b' ELSE 'a' END)::tsquery);
 extract(day FROM date_trunc(CASE WHEN v.id % 3 = 0 THEN 'timezone' ELSE 'year' END, timestamp '2020-01-01'))::int;
 CASE WHEN v.id IN (0, 3, 6) THEN num_nulls(date_trunc('timezone', now())) ELSE 1 END;
 2 / (v.id % 3);
+CASE WHEN (CASE WHEN v.id IN (0, 3, 6) THEN v.id::text END)::[_text|_varchar|_int4] IS NULL THEN 1 END;
 (2147483647 + (1 - abs(v.id % 3))) % 5;
 
 -- rule BARRIER_QUERY
@@ -89,6 +90,7 @@ SELECT count(DISTINCT format('%s', {V}) COLLATE "C"), count([*|DISTINCT g]) FROM
 SELECT g * 2, rank(g * 2) WITHIN GROUP (ORDER BY id), percentile_disc(abs(g * 2) / 20.0) WITHIN GROUP (ORDER BY id) FROM {A} GROUP BY 1;
 SELECT a.g, b.region, count(*) FROM {A} a JOIN {B} b USING (id) GROUP BY [ROLLUP|CUBE] (a.g, b.region) ORDER BY 1[| DESC], 2, 3[| LIMIT 7];
 SELECT g, region, count(*) FROM {A} GROUP BY g, ROLLUP (g, region);
+SELECT <<[3|3|3|560] stddev(g + #)>> FROM {A} WHERE id < 9;
 
 -- rule PARTITION
 [|PARTITION BY region|PARTITION BY id % 2];
@@ -109,8 +111,21 @@ SELECT day, count(*) OVER (ORDER BY day DESC RANGE BETWEEN UNBOUNDED PRECEDING A
 SELECT generate_series(1, g) + 1, count(*) OVER (PARTITION BY generate_series(1, g)) FROM {A} WHERE {FEW};
 SELECT id, g * (SELECT max(g) FROM {B}), id IN (SELECT id FROM {C}) FROM {A} ORDER BY 1, 2;
 
+-- rule TOKENS
+(SELECT id, gen_random_uuid() x, gen_random_uuid() y, row_number() OVER (ORDER BY gen_random_uuid())[|| + (0 * random())::int] n FROM {A} WHERE id < 40);
+
+-- rule NESTED_TOKENS
+{TOKENS} s[| JOIN numbers USING (id)];
+(SELECT [|DISTINCT ]* FROM {TOKENS} s[| OFFSET 0| ORDER BY n]) t;
+(SELECT * FROM {TOKENS} s UNION[| ALL] SELECT * FROM {TOKENS} s) t;
+(WITH w AS {TOKENS} TABLE w) t;
+
 -- rule EVALUATION_QUERY
 SELECT count(*) = count(DISTINCT token)[|, count(label)] FROM (SELECT DISTINCT id FROM {A}) a, LATERAL (SELECT a.id + 1 AS label, gen_random_uuid() AS token) x;
+SELECT count(*) = count(DISTINCT token) FROM (SELECT DISTINCT id FROM {A} WHERE id < 40) a,
+  LATERAL (SELECT a.id, [max(gen_random_uuid()::text) AS token FROM extremes|sum(hashint8extended(id, 0)) AS token FROM numbers WHERE random() < 0.5]) x;
+SELECT count(*) FILTER (WHERE x = y)[||, count(n)] FROM {NESTED_TOKENS};
+SELECT count(*) FROM (SELECT [DISTINCT ON (1) |]gen_random_uuid() x, gen_random_uuid() y FROM {A}[| ORDER BY 1]) s WHERE x = y;
 SELECT count(*), count(DISTINCT token) FROM (SELECT token, generate_series(1, g) FROM (SELECT gen_random_uuid() AS token, g FROM {A}) a) t;
 SELECT count(DISTINCT value) <= 1 FROM (SELECT (SELECT [id FROM {B} LIMIT 1|sum(id) FROM {B} WHERE random() < 0.5]) AS value FROM {A}) t;
 WITH RECURSIVE chain (id) AS (SELECT id + [0|90000] FROM {A} WHERE id < 3
@@ -124,3 +139,4 @@ SELECT id FROM {A} a WHERE CASE WHEN g <> 0 THEN EXISTS (SELECT FROM {B} b WHERE
 SELECT id, CASE WHEN id % 3 <> 0 THEN (SELECT max({PROBE}) FROM {B} v WHERE v.id = a.id) END FROM {A} a WHERE {FEW};
 SELECT a.id, x FROM {A} a [LEFT|FULL] JOIN (SELECT id, id + concat(g)::int AS x FROM {B} WHERE g IS NOT NULL) b USING (id);
 WITH w AS MATERIALIZED (SELECT {PROBE} AS id FROM {A} v JOIN {B} b ON b.id = v.id AND b.id % 3 <> 0) SELECT count(*) FROM (SELECT * FROM {C} WHERE {FEW}) c JOIN w USING (id);
+SELECT count(*), count(c.id) FROM {A} v JOIN {B} b ON b.id = v.id AND b.id % 3 <> 0 LEFT JOIN {A} c ON c.id = {PROBE} WHERE v.id < 40;

@@ -53,7 +53,11 @@ class ExactnessTest {
     tables.add(createDeclaredTable("declared", "s0", "s1", "s2"));
     fleet =
         TestCluster.startFleet(
-            tables, Layout.CENTRAL, PostgresVersions.SAME, Path.of("target", "exactness"));
+            tables,
+            SCHEMA_SEED,
+            Layout.CENTRAL,
+            PostgresVersions.SAME,
+            Path.of("target", "exactness"));
   }
 
   @AfterAll
@@ -221,8 +225,22 @@ class ExactnessTest {
     }
   }
 
+  /** {@code SmallHeapTest} executes such queries, which take seconds each. */
+  @Test
+  void plansGeneratedMemoryQueries() throws SQLException {
+    try (var node =
+        new SettingsSession(fleet.getNodes().getFirst()::openConnection, Duration.ofMinutes(1))) {
+      for (int seed = 0; seed < 50; seed++) {
+        String sql = "EXPLAIN " + GeneratorKind.MEMORY.generateQuery(RANDOM_TABLES, seed);
+        assertThat(node.executeQuery(sql, Map.of()))
+            .as(sql)
+            .isInstanceOf(QueryOutcome.Succeeded.class);
+      }
+    }
+  }
+
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "MEMORY")
   void generatedQueries(GeneratorKind generator) {
     List<String> differences = Collections.synchronizedList(new ArrayList<>());
     var run =

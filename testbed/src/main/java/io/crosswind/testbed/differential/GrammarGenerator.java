@@ -1,6 +1,7 @@
 package io.crosswind.testbed.differential;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableListMultimap;
@@ -8,22 +9,26 @@ import io.crosswind.testbed.workload.SqlResources;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Generates queries from the grammar in {@code preconditions.sql}. Each needs a combination that
+ * Generates queries from the grammar in this package's resources. Each needs a combination that
  * unrestricted random queries almost never have, such as a WITH query that is both joined and
  * united.
  */
-final class PreconditionGenerator {
-  private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\w+)}|\\[([^]]*)]");
+final class GrammarGenerator {
+  private static final Pattern PLACEHOLDER = Pattern.compile("\\{([A-Z_]+)}|\\[([^]]*)]");
+  private static final Pattern REPETITION = Pattern.compile("<<(\\d+) (.*?)>>");
   private static final ImmutableListMultimap<String, String> RULES = readRules();
 
   private final Choices choices;
   private final Map<String, String> fixedTexts = new HashMap<>();
 
-  private PreconditionGenerator(List<TestTable> tables, long seed) {
+  private GrammarGenerator(List<TestTable> tables, long seed) {
     choices = new Choices(seed);
     TestTable first = choices.pickItem(tables);
     TestTable second = choices.pickItem(tables);
@@ -41,8 +46,16 @@ final class PreconditionGenerator {
     List.of("PARTITION", "ORDER").forEach(name -> fixedTexts.put(name, expandRule(name)));
   }
 
-  static Fragment generateQuery(List<TestTable> tables, long seed) {
-    return Fragment.of(new PreconditionGenerator(tables, seed).expandRule("QUERY"));
+  static Fragment generateQuery(String startRule, List<TestTable> tables, long seed) {
+    String sql = new GrammarGenerator(tables, seed).expandRule(startRule);
+    return Fragment.of(REPETITION.matcher(sql).replaceAll(GrammarGenerator::expandRepetition));
+  }
+
+  private static String expandRepetition(MatchResult match) {
+    return IntStream.rangeClosed(1, Integer.parseInt(match.group(1)))
+        .mapToObj(number ->
+            Matcher.quoteReplacement(match.group(2).replace("#", Integer.toString(number))))
+        .collect(joining(", "));
   }
 
   private String expandRule(String name) {
@@ -62,11 +75,10 @@ final class PreconditionGenerator {
   }
 
   private static ImmutableListMultimap<String, String> readRules() {
-    String grammar = SqlResources.readText(PreconditionGenerator.class, "preconditions.sql");
     var rules = ImmutableListMultimap.<String, String>builder();
-    Splitter.on("\n-- rule ")
-        .splitToStream(grammar)
-        .skip(1)
+    Stream.of("preconditions.sql", "special-values.sql", "memory.sql")
+        .map(name -> SqlResources.readText(GrammarGenerator.class, name))
+        .flatMap(grammar -> Splitter.on("\n-- rule ").splitToStream(grammar).skip(1))
         .map(rule -> rule.replaceAll("(?m)^--.*", "").split("\n", 2))
         .forEach(rule ->
             rules.putAll(
