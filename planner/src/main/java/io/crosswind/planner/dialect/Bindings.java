@@ -21,11 +21,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /**
  * The SQL text of each variable at the current point of a statement, and where it may be repeated.
  */
 final class Bindings {
+  /** PostgreSQL's grammar drops parentheses, and folds negations into a number. */
+  private static final Pattern LITERAL_PATTERN =
+      Pattern.compile("[( -]*+(\\w++|E?(?:'[^']*+')++)\\)*+");
+
   /** A longer expression is not repeated, so that the text grows linearly with the relation. */
   static final int MAX_REPEATED_LENGTH = 300;
 
@@ -105,7 +110,8 @@ final class Bindings {
   boolean isSortable(Variable variable) {
     Binding binding = getBinding(variable);
     return binding.kind() != Kind.SINGLE_USE
-        && (binding.kind() == Kind.COLUMN || binding.sql().contains("("));
+        && (binding.kind() == Kind.COLUMN
+            || (binding.sql().contains("(") && !LITERAL_PATTERN.matcher(binding.sql()).matches()));
   }
 
   /** Returns whether {@code expressions} can repeat the texts of their variables. */

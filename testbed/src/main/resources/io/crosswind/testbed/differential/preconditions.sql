@@ -90,6 +90,7 @@ SELECT count(DISTINCT format('%s', {V}) COLLATE "C"), count([*|DISTINCT g]) FROM
 SELECT g * 2, rank(g * 2) WITHIN GROUP (ORDER BY id), percentile_disc(abs(g * 2) / 20.0) WITHIN GROUP (ORDER BY id) FROM {A} GROUP BY 1;
 SELECT a.g, b.region, count(*) FROM {A} a JOIN {B} b USING (id) GROUP BY [ROLLUP|CUBE] (a.g, b.region) ORDER BY 1[| DESC], 2, 3[| LIMIT 7];
 SELECT g, region, count(*) FROM {A} GROUP BY g, ROLLUP (g, region);
+SELECT [|DISTINCT ]id, [-|- -]priority FROM (SELECT id, [1|2] AS priority FROM {A}) a[| GROUP BY 1, 2] ORDER BY 2, 1 DESC LIMIT 3;
 SELECT <<[3|3|3|560] stddev(g + #)>> FROM {A} WHERE id < 9;
 
 -- rule PARTITION

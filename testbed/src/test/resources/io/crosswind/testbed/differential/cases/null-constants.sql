@@ -16,3 +16,10 @@ SELECT count(code), max(rank) FROM null_carriers WHERE false;
 -- Nor when it is sent to a source or to the private PostgreSQL.
 -- many plans
 SELECT count(*), max(code || '-' || n), max(rank + n) FROM other o LEFT JOIN null_carriers c USING (id) JOIN quantities ON item = o.id;
+
+-- A negated constant is no column position.
+SELECT id FROM (SELECT id, 1 AS priority FROM items) s ORDER BY -priority, id DESC LIMIT 3;
+SELECT id FROM (SELECT id, -priority AS rank FROM (SELECT id, 1 AS priority FROM items) s) t ORDER BY -rank, id DESC LIMIT 3;
+SELECT -priority, count(*) FROM (SELECT id, 1 AS priority FROM orders) s GROUP BY 1;
+SELECT DISTINCT - -priority, branch FROM (SELECT *, 2 AS priority FROM orders) s;
+SELECT DISTINCT ON (- -priority) id FROM (SELECT id, 1 AS priority FROM items) s ORDER BY - -priority, id DESC;
