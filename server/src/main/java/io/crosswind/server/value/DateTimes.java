@@ -79,6 +79,13 @@ public final class DateTimes {
     return difference;
   }
 
+  /** Like {@link #subtractTimestamps}, up to PostgreSQL 15, where an overflow wraps around. */
+  public static long subtractTimestampsWrapping(long left, long right) {
+    return isFinite(left) && isFinite(right) && isFinite(left - right)
+        ? left - right
+        : subtractTimestamps(left, right);
+  }
+
   /** Like {@link #subtractTimestamps}, from PostgreSQL 17 on, where the result may be infinite. */
   public static Interval subtractUnboundedTimestamps(long left, long right) {
     return isFinite(left) && isFinite(right)

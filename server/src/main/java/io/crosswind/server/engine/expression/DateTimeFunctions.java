@@ -27,6 +27,8 @@ import java.util.stream.LongStream;
 
 /** Arithmetic, truncation and fields of dates, timestamps in UTC, and intervals. */
 final class DateTimeFunctions {
+  private static final int MIN_CHECKED_DIFFERENCE_VERSION = 16;
+  private static final int MIN_INFINITE_INTERVAL_VERSION = 17;
   private static final int FRACTION_SCALE = 6;
   private static final long SECONDS_PER_DAY = 86_400;
 
@@ -43,7 +45,8 @@ final class DateTimeFunctions {
   private DateTimeFunctions() {}
 
   static BinaryOperator<ColumnVector> createArithmetic(
-      JavaFunction function, Scalar.Call call, boolean hasInfiniteIntervals) {
+      JavaFunction function, Scalar.Call call, int postgresVersion) {
+    boolean hasInfiniteIntervals = postgresVersion >= MIN_INFINITE_INTERVAL_VERSION;
     VectorType left = VectorType.of(call.arguments().getFirst().type());
     VectorType right = VectorType.of(call.arguments().getLast().type());
     VectorType result = VectorType.of(call.type());
@@ -66,7 +69,11 @@ final class DateTimeFunctions {
     if (left.isDateOrTimestamp()) {
       return hasInfiniteIntervals
           ? (first, second) -> subtractUnboundedTimestamps(first, second, left)
-          : NumberFunctions.combineWords(call, DateTimes::subtractTimestamps);
+          : NumberFunctions.combineWords(
+              call,
+              postgresVersion >= MIN_CHECKED_DIFFERENCE_VERSION
+                  ? DateTimes::subtractTimestamps
+                  : DateTimes::subtractTimestampsWrapping);
     }
     if (left == right) {
       return (first, second) ->

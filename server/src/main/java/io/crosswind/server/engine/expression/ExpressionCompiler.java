@@ -25,7 +25,6 @@ import java.util.function.UnaryOperator;
  */
 public record ExpressionCompiler(
     List<Scalar.Variable> layout, SessionSettings settings, int postgresVersion) {
-  private static final int MIN_INFINITE_INTERVAL_VERSION = 17;
 
   /** Returns the type of the vectors that Java creates for values of {@code type}. */
   public static VectorType getStorageType(ValueType type, SessionSettings settings) {
@@ -123,8 +122,7 @@ public record ExpressionCompiler(
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
           applyBinary(
               isTemporal
-                  ? DateTimeFunctions.createArithmetic(
-                      function, call, postgresVersion >= MIN_INFINITE_INTERVAL_VERSION)
+                  ? DateTimeFunctions.createArithmetic(function, call, postgresVersion)
                   : NumberFunctions.createArithmetic(function, call),
               arguments);
       case NEGATE, ABS, ROUND, TRUNCATE, FLOOR, CEILING ->

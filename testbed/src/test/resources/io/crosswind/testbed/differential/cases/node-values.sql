@@ -49,6 +49,13 @@ SELECT id, relation, word FROM node_values JOIN node_keys USING (id);
 SELECT id, sum(20 / parcel_count) OVER (ORDER BY id ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING) FROM node_values;
 SELECT id, count(*) FILTER (WHERE 20 / parcel_count > 4) OVER (ORDER BY id DESC ROWS BETWEEN 1 FOLLOWING AND 2 FOLLOWING) FROM node_values;
 
+-- Up to PostgreSQL 15, a difference of timestamps overflows without an error.
+-- without retry
+  SELECT current_setting('server_version_num')::int < 160000 AS is_wrapping \gset
+\if :is_wrapping
+SELECT max(instant) - timestamp '4714-11-24 BC' FROM node_values;
+\endif
+
 -- Extreme values round and overflow as in PostgreSQL.
 SELECT extract(epoch FROM max(instant)) FROM node_values;
 SELECT avg(measurement) FROM node_values;
