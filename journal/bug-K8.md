@@ -7,10 +7,12 @@
 **Cause.** The test for a second clock covered views and functions, but not policies. It also missed `'now'` constants in
 functions.
 
-**Fix.** A policy that applies and reads the clock counts like such a view: a query that reads the table twice, or also calls
-`now()`, fails with 0A000. A source's transaction time cannot be set, so no fix can give a policy the query's time. A function in
-C, or one that builds the call's text at run time, is not detected.
+**Fix.** A source's transaction time cannot be set. So a table counts as having its own clock if a policy or function reads the clock, or may:
+a function in C or with dynamic SQL that is not immutable, `query_to_xml` and the like, or a function that names a view with a clock call.
+If a query scans one such table once, at one source, its own `now()` becomes a column of that scan (`SourceClock`). Where that column cannot
+reach the call, or the table is read twice, the query fails with 0A000. Two such tables, or partitions, still each see their statement's start.
 
-**Test.** `SchemaImportTest.policyWithItsOwnClockIsNotCombinedWithAnotherClock`.
+**Test.** `SchemaImportTest.policyWithItsOwnClockIsNotCombinedWithAnotherClock`, `SourceSemanticsTest.queryWithTwoClocksIsRefused` and
+`IncompleteCatalogTest.functionThatBuildsItsClockCallHasNoSecondClock`.
 
-**Cost.** Those queries are refused; a parameter in place of `now()` works.
+**Cost.** Those queries are refused, even if the function never reads the clock; a parameter in place of `now()` works.

@@ -16,3 +16,8 @@ and `interval` widen.
 **Test.** `SchemaImportTest`, one method for each.
 
 **Cost.** A cast to a domain with an omitted check is refused.
+
+## A view's column named like a system column
+
+A source view with a column such as `xmin` (sources-18) was unavailable, because the private PostgreSQL had a table in its place. Such a
+relation is now an empty view there. `SourceSemanticsTest.viewWithSystemColumnNamesFollowsItsDefinition` tests it. No cost is expected.

@@ -6,10 +6,11 @@
 
 **Cause.** User-defined casts between imported types and strings were not imported.
 
-**Fix.** They are recorded. A query that has such a cast fails with 0A000 if its plan uses the type on a node. Running the
-source's function on a node, or at import, would execute code that no query has asked for. So the answer is no longer wrong, but
-that query still fails where PostgreSQL answers.
+**Fix.** They are recorded. Running the source's function on a node, or at import, would execute code that no query has asked for. So the
+cast of a stored column becomes another column of its scan (`SourceCasts`, `ComputedColumns`). Any other such cast still fails with 0A000 if
+the plan uses the type on a node: one of a computed value, one to the type, or one above a barrier, LIMIT, set operation or the nullable side
+of a join.
 
-**Test.** `SchemaImportTest.userDefinedCastRunsOnlyAtItsSource`.
+**Test.** `SourceSemanticsTest.userDefinedCastOfAColumnRunsInItsScan`, `SchemaImportTest.userDefinedCastRunsOnlyAtItsSource`.
 
-**Cost.** Not measured; none is expected.
+**Cost.** The cast may run for rows that a node removes later. Not measured.

@@ -2,6 +2,7 @@ package io.crosswind.planner.schema;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,19 @@ public record LogicalTable(
                 .allMatch(partition ->
                     Set.copyOf(partition.table().primaryKey()).equals(Set.copyOf(key)));
     return primaryKey.isEmpty() && isCommon ? key : primaryKey;
+  }
+
+  /** Appends a column that each source computes with {@code sql}. */
+  public LogicalTable withComputedColumn(Column column, String sql) {
+    return new LogicalTable(
+        name,
+        Stream.concat(columns.stream(), Stream.of(column)).toList(),
+        primaryKey,
+        partitionColumn,
+        partitions.stream()
+            .map(each -> new Partition(each.table().withComputedColumn(column, sql), each.values()))
+            .toList(),
+        copies.stream().map(copy -> copy.withComputedColumn(column, sql)).toList());
   }
 
   /** Returns this table as read from {@code copy}, which is one of {@link #copies}. */

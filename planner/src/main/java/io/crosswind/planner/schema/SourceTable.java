@@ -3,10 +3,12 @@ package io.crosswind.planner.schema;
 import static io.crosswind.planner.schema.SqlText.quoteIdentifier;
 import static io.crosswind.planner.schema.SqlText.quoteTableName;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,6 +153,27 @@ public record SourceTable(
         mapping,
         comments,
         newNeedsPlanHints);
+  }
+
+  SourceTable withComputedColumn(Column column, String sql) {
+    Map<String, String> expressions = new HashMap<>(mapping.expressions());
+    expressions.put(column.name(), sql);
+    return new SourceTable(
+        source,
+        name,
+        Stream.concat(columns.stream(), Stream.of(column)).toList(),
+        primaryKey,
+        indexes,
+        isHeap,
+        rowCount,
+        pageCount,
+        columnStatistics,
+        definitionHash,
+        allVisibleFraction,
+        traits,
+        new TableMapping(expressions, mapping.widenedIntegers(), mapping.guard()),
+        comments,
+        needsPlanHints);
   }
 
   /** Returns this heap, or the placeholder for one partition of this parent. */

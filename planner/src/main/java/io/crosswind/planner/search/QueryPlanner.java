@@ -2,6 +2,9 @@ package io.crosswind.planner.search;
 
 import io.crosswind.planner.physical.LogicalQuery;
 import io.crosswind.planner.request.PlanningRequest;
+import io.crosswind.planner.rules.CatalogQuery;
+import io.crosswind.planner.rules.SourceCasts;
+import io.crosswind.planner.rules.SourceClock;
 
 /** The entry point of planning. */
 public final class QueryPlanner {
@@ -9,8 +12,20 @@ public final class QueryPlanner {
 
   /** Returns the plans of a query. They are random if its options have a seed. */
   public static PlanSpace createPlanSpace(PlanningRequest request) {
+    var analyzed =
+        new CatalogQuery(request.relation(), request.nextVariableId(), request.catalog());
+    CatalogQuery query = SourceClock.replaceClockCalls(SourceCasts.moveToScans(analyzed));
     return new CopySelector(
-        request,
+        new PlanningRequest(
+            query.relation(),
+            query.nextVariableId(),
+            request.parameters(),
+            request.resultTypes(),
+            request.settings(),
+            request.now(),
+            request.options(),
+            query.catalog(),
+            request.timeZones()),
         bound ->
             request.options().randomPlanSeed() == 0
                 ? new PlanSearch(new LogicalQuery(bound))

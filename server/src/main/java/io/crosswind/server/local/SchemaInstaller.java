@@ -38,6 +38,10 @@ import org.slf4j.LoggerFactory;
 final class SchemaInstaller {
   private static final Logger LOGGER = LoggerFactory.getLogger(SchemaInstaller.class);
 
+  /** Only a view can have a column with one of these names. */
+  private static final Set<String> SYSTEM_COLUMN_NAMES =
+      Set.of("tableoid", "xmin", "cmin", "xmax", "cmax", "ctid");
+
   private final LocalServer server;
   private final QueryAnalyzer analyzer;
   private final SessionSettings viewSettings;
@@ -156,7 +160,9 @@ final class SchemaInstaller {
       if (definition == null
           || !definition.equals(installedTables.get(table))
           || TypeInstaller.mentionsAny(definition, obsoleteTypes)) {
-        dropRelation("TABLE", table);
+        dropRelation(
+            installedTables.getOrDefault(table, "").startsWith("CREATE VIEW ") ? "VIEW" : "TABLE",
+            table);
         installedTables.remove(table);
         rowCounts.remove(table);
       }
@@ -274,16 +280,18 @@ final class SchemaInstaller {
   }
 
   private static String defineTable(LogicalTable table) {
+    if (table.columns().stream().map(Column::name).anyMatch(SYSTEM_COLUMN_NAMES::contains)) {
+      return defineEmptyView(table);
+    }
     var elements =
         new StringJoiner(", ", "CREATE TABLE " + SqlText.quoteTableName(table.name()) + " (", ")");
     for (Column column : table.columns()) {
-      String collation = column.type().collation();
       elements.add(
           "%s %s%s%s"
               .formatted(
                   SqlText.quoteIdentifier(column.name()),
                   column.type().name(),
-                  collation == null ? "" : " COLLATE " + collation,
+                  formatCollation(column),
                   column.isNotNull() ? " NOT NULL" : ""));
     }
     List<String> key = table.findCommonKey();
@@ -291,11 +299,33 @@ final class SchemaInstaller {
       elements.add(
           key.stream().map(SqlText::quoteIdentifier).collect(joining(", ", "PRIMARY KEY (", ")")));
     }
-    return elements + formatComments(table);
+    return elements + formatComments(table, "TABLE");
+  }
+
+  private static String defineEmptyView(LogicalTable table) {
+    var targets =
+        new StringJoiner(
+            ", ",
+            "CREATE VIEW " + SqlText.quoteTableName(table.name()) + " AS SELECT ",
+            " WHERE false");
+    for (Column column : table.columns()) {
+      targets.add(
+          "CAST(NULL AS %s)%s AS %s"
+              .formatted(
+                  column.type().name(),
+                  formatCollation(column),
+                  SqlText.quoteIdentifier(column.name())));
+    }
+    return targets + formatComments(table, "VIEW");
+  }
+
+  private static String formatCollation(Column column) {
+    String collation = column.type().collation();
+    return collation == null ? "" : " COLLATE " + collation;
   }
 
   /** The first partition that has a comment supplies it. */
-  private static String formatComments(LogicalTable table) {
+  private static String formatComments(LogicalTable table, String relationKind) {
     Map<String, String> comments = new TreeMap<>();
     table
         .partitions()
@@ -307,7 +337,7 @@ final class SchemaInstaller {
             "; COMMENT ON %s IS %s"
                 .formatted(
                     column.isEmpty()
-                        ? "TABLE " + name
+                        ? relationKind + " " + name
                         : "COLUMN " + name + "." + SqlText.quoteIdentifier(column),
                     SqlText.quoteLiteral(text))));
     return script.toString();

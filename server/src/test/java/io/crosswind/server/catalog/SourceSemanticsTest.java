@@ -114,20 +114,97 @@ class SourceSemanticsTest {
         CREATE VIEW called_clock AS SELECT wrap_clock() AS at, now() AS own;
         CREATE VIEW barrier_clock WITH (security_barrier) AS SELECT now() AS at;
         CREATE VIEW outer_clock AS TABLE barrier_clock;
+        CREATE FUNCTION run_sql(sql text, OUT result timestamptz) LANGUAGE plpgsql STABLE AS 'BEGIN EXECUTE sql INTO result; END';
+        CREATE VIEW dynamic_clock AS SELECT run_sql('SELECT now()') AS at;
+        CREATE FUNCTION read_compiled_clock() RETURNS timestamptz LANGUAGE internal STABLE AS 'now';
+        CREATE VIEW compiled_clock AS SELECT read_compiled_clock() AS at;
+        CREATE FUNCTION read_view() RETURNS timestamptz LANGUAGE sql STABLE AS 'SELECT at FROM outer_clock';
+        CREATE VIEW indirect_clock AS SELECT read_view() AS at;
+        CREATE VIEW xml_clock AS SELECT substring(query_to_xml('SELECT now()', true, true, '')::text, '<now>(.*)</now>')::timestamptz AS at;
         CREATE VIEW no_clock AS SELECT get_epoch() AS at\
         """);
     node.awaitTable("a.no_clock");
-    for (String view : List.of("a.called_clock", "a.barrier_clock", "a.outer_clock")) {
+    for (String view :
+        List.of(
+            "a.called_clock",
+            "a.barrier_clock",
+            "a.outer_clock",
+            "a.dynamic_clock",
+            "a.compiled_clock",
+            "a.indirect_clock",
+            "a.xml_clock")) {
       expectRows(
           "WITH v AS (TABLE %s) SELECT count(*) FROM v JOIN v w USING (at)".formatted(view), "1");
+      expectRows("SELECT at = now(), at::date = current_date FROM " + view, "t|t");
+      expectRows(
+          "SELECT max(at) = now() FROM %s, generate_series(1, 2) n WHERE at = now() AND random() < n GROUP BY at"
+              .formatted(view),
+          "t");
       for (String sql :
           List.of(
-              "SELECT at = now() FROM %s", "SELECT count(*) FROM %1$s v JOIN %1$s w USING (at)")) {
+              "SELECT max(at) = now() FROM %s",
+              "SELECT now() FROM generate_series(1, 2) LEFT JOIN %s ON at IS NULL",
+              "SELECT count(*) FROM %1$s v JOIN %1$s w USING (at)")) {
         assertions.assertThat(node.query(sql.formatted(view))).matches("0A000 .*two times.*");
       }
     }
     expectRows("SELECT at = own FROM a.called_clock", "t");
     expectRows("SELECT at < now() FROM a.no_clock", "t");
+  }
+
+  @Test
+  void userDefinedCastOfAColumnRunsInItsScan() {
+    server.executeScript(
+        "a",
+        """
+        CREATE TYPE priority AS ENUM ('lo');
+        CREATE FUNCTION format_priority(priority) RETURNS text IMMUTABLE LANGUAGE sql RETURN 'Low';
+        CREATE CAST (priority AS text) WITH FUNCTION format_priority;
+        CREATE TABLE claims AS SELECT 1 AS id, 'lo'::priority AS priority
+        """);
+    node.awaitTable("a.claims");
+    expectRows("SELECT priority::text || to_char(id, 'FM9') FROM a.claims", "Low1");
+    for (int seed = 0; seed < 10; seed++) {
+      assertThat(
+              node.query(
+                  "SELECT priority, priority || to_char(count(*), 'FM9') FROM a.claims GROUP BY 1",
+                  seed))
+          .isEqualTo("lo|Low1");
+      assertThat(
+              node.query(
+                  "SELECT * FROM a.claims WHERE priority::text || to_char(id, 'FM9') = 'Low1' UNION TABLE a.claims",
+                  seed))
+          .isEqualTo("1|lo");
+      assertThat(
+              node.query(
+                  "SELECT max(s.priority::text) FROM a.claims s JOIN a.claims t ON s.priority || to_char(t.id, 'FM9') = t.priority || '1'",
+                  seed))
+          .isEqualTo("Low");
+      for (String rows :
+          List.of(
+              "(TABLE a.claims OFFSET 0) t",
+              "generate_series(1, 1) id LEFT JOIN a.claims USING (id)")) {
+        assertThat(node.query("SELECT priority || to_char(id, 'FM9') FROM " + rows, seed))
+            .matches("Low1|0A000 .*user-defined cast.*");
+      }
+    }
+  }
+
+  @Test
+  void viewWithSystemColumnNamesFollowsItsDefinition() {
+    server.executeScript(
+        "a",
+        """
+        CREATE VIEW extents AS SELECT 1.5::numeric(3,1) AS xmin, 'a'::text COLLATE "C" AS ctid;
+        COMMENT ON VIEW extents IS 'bounding boxes'
+        """);
+    node.awaitTable("a.extents");
+    for (int seed = 0; seed < 10; seed++) {
+      assertThat(node.query("SELECT e, ctid < 'B', to_char(xmin, 'FM9.9') FROM a.extents e", seed))
+          .isEqualTo("(1.5,a)|f|1.5");
+    }
+    server.executeScript("a", "DROP VIEW extents; CREATE TABLE extents AS SELECT 2 AS width");
+    TestPostgres.waitUntil(() -> node.query("SELECT width FROM a.extents").equals("2"));
   }
 
   @Test

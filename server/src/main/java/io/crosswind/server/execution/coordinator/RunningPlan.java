@@ -8,6 +8,8 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.rules.CatalogQuery;
+import io.crosswind.planner.rules.SourceCasts;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.query.QueryRequest;
@@ -199,7 +201,11 @@ final class RunningPlan {
   void dispatchStages() {
     for (StageEntry entry : graph.listActiveStages()) {
       SourceCasts.checkNodeTypes(
-          request.query().relation(), entry.getAssumptions(request.query().catalog()).types());
+          new CatalogQuery(
+              request.query().relation(),
+              request.query().nextVariableId(),
+              request.query().catalog()),
+          entry.getAssumptions(request.query().catalog()).types());
     }
     if (!dispatcher.dispatchPlan(
         graph, request.query().catalog(), request.options().isPlanForced())) {

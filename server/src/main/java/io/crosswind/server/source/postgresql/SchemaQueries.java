@@ -98,12 +98,20 @@ final class SchemaQueries {
         ORDER BY s.attname, sc.oid <> c.oid, s.inherited DESC) AS chosen\
       """;
 
+  /** The built-in functions that execute a query that an argument contains or names. */
+  private static final String SQL_EXECUTING_FUNCTION_REGEX = "_to_xml|^ts_(stat|rewrite)$";
+
+  /** The extensions whose C functions neither read the transaction's time nor execute SQL. */
+  private static final String CLOCK_INDEPENDENT_EXTENSION_REGEX =
+      "^(citext|cube|fuzzystrmatch|hstore|intarray|isn|ltree|pg_trgm|pgcrypto|unaccent|uuid-ossp)$";
+
   /**
    * The {@link TableTraits} of {@code c}, from the node trees of its views and policies. The
    * functions 1386 and 2059 are {@code age} of one argument. {@code body} has the user-defined
-   * functions that they call, and those that the text or node tree of these names; deparsing a body
-   * would wait for locks on its tables. {@link ClockViews} adds the views' own calls of {@code
-   * now()}.
+   * functions that they call, and the functions, views and policies that the text or node tree of
+   * these names; deparsing a body would wait for locks on its tables. A function in C or with
+   * dynamic SQL counts as reading the clock unless it is immutable. {@link ClockViews} adds the
+   * views' own calls of {@code now()}.
    */
   private static final String TRAITS =
       DefinitionHash.MEMBERS_SQL
@@ -121,13 +129,20 @@ final class SchemaQueries {
                 regexp_matches(text, ' :(?:funcid|opfuncid|aggfnoid|winfnoid) ([0-9]+)', 'g') AS match))
           ), body (id, text) AS (
             SELECT oid, concat(prosrc, prosqlbody) FROM pg_proc
-            WHERE oid = ANY (ARRAY(SELECT oid FROM called WHERE is_user_code))
+            WHERE oid = ANY (ARRAY(SELECT oid FROM called)) AND (oid >= 16384 OR proname ~ '%4$s')
             UNION
-            SELECT p.oid, concat(prosrc, prosqlbody)
-            FROM body, regexp_matches(text, ' :(?:op)?funcid ([0-9]{1,10}) |([[:alnum:]_]+)"?[[:space:]]*[(]', 'g') AS match, pg_proc p
-            WHERE (p.oid = least(match[1]::bigint, 4294967295)::oid
-                OR text !~ '^[(]*[{]QUERY ' AND proname = ANY (ARRAY[match[2], lower(match[2])]::name[]))
-              AND p.oid >= 16384 AND prolang NOT IN (12, 13)
+            SELECT next.* FROM body, LATERAL (
+              SELECT DISTINCT least(match[1]::bigint, 4294967295)::oid AS id, match[3] IS NOT NULL AS is_call,
+                CASE WHEN left(text, 40) !~ '^[(]*[{][A-Z]+ ' THEN ARRAY[match[2], lower(match[2])]::name[] END AS names
+              FROM regexp_matches(text, ' :(?:funcid|opfuncid|relid) ([0-9]{1,10})(?= )|([[:alnum:]_]+)("?[[:space:]]*[(])?', 'g') AS match
+            ) AS reference, LATERAL (
+              SELECT oid, concat(prosrc, prosqlbody) FROM pg_proc
+              WHERE (oid = reference.id OR is_call AND proname = ANY (names)) AND (oid >= 16384 OR proname ~ '%4$s')
+              UNION ALL
+              SELECT NULL, concat((SELECT ev_action FROM pg_rewrite WHERE ev_class = m.oid AND rulename = '_RETURN'),
+                (SELECT string_agg(polqual::text, ' ') FROM pg_policy WHERE polrelid = m.oid))
+              FROM pg_class m WHERE (oid = reference.id OR relname = ANY (names))
+                AND oid >= 16384 AND (relkind = 'v' OR relrowsecurity)) AS next
           ), planned (class_id, object_id) AS (
             SELECT 'pg_class'::regclass, indexrelid FROM member JOIN pg_index ON indrelid = id
             UNION ALL SELECT 'pg_class'::regclass, id FROM member
@@ -152,6 +167,11 @@ final class SchemaQueries {
               AND (EXISTS (SELECT FROM called WHERE oid IN (1386, 2059))
               OR EXISTS (SELECT FROM member JOIN pg_policy ON polrelid = id JOIN pg_class m ON m.oid = id
                 WHERE m.relrowsecurity AND polcmd IN ('r', '*') AND polqual::text ~ '%1$s')
+              OR EXISTS (SELECT FROM body JOIN pg_proc p ON p.oid = id WHERE provolatile <> 'i'
+                AND CASE WHEN prolang IN (12, 13) THEN NOT EXISTS (
+                  SELECT FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+                  WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e' AND extname ~ '%3$s')
+                ELSE text ~* '[[:<:]](execute[[:>:]]|spi_|plpy[.]cursor)' END)
               OR EXISTS (SELECT FROM body WHERE text ~ '%1$s| :funcid (1386|2059) '
                 OR text ~* '[[:<:]]((now|(transaction|statement)_timestamp)"?[[:space:]]*[(]|(current_date|(current_|local)time(stamp)?)[[:>:]])|''(now|today|tomorrow|yesterday)''(::text[)]?)?::(date|time)')),
             'callsUserFunctions', EXISTS (SELECT FROM called WHERE is_user_code),
@@ -161,7 +181,9 @@ final class SchemaQueries {
           """
               .formatted(
                   ClockViews.CLOCK_NODE_REGEX,
-                  String.join(",", Determinism.ORDER_INDEPENDENT_AGGREGATES));
+                  String.join(",", Determinism.ORDER_INDEPENDENT_AGGREGATES),
+                  CLOCK_INDEPENDENT_EXTENSION_REGEX,
+                  SQL_EXECUTING_FUNCTION_REGEX);
 
   /** A key of an inheritance parent says nothing about the rows of its children. */
   private static final String KEYS_HOLD = "NOT (c.relkind = 'r' AND c.relhassubclass)";

@@ -1,0 +1,148 @@
+package io.crosswind.planner.rules;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relation.DistinctOn;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Relation.Limit;
+import io.crosswind.planner.algebra.Relation.Project;
+import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.algebra.Relation.Sort;
+import io.crosswind.planner.algebra.Relation.Window;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.VariableAllocator;
+import io.crosswind.planner.schema.Column;
+import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.TableName;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Replaces expressions that only a source can evaluate with additional columns of its scans. An
+ * expression stays if an operator between it and the scan cannot pass such a column on.
+ */
+final class ComputedColumns {
+  private final Function<Scalar, Optional<Definition>> definitionFinder;
+  private final VariableAllocator allocator;
+  private final Map<TableName, LogicalTable> tables;
+  private final Map<Definition, Variable> variables = new HashMap<>();
+
+  /**
+   * @param sql the source's expression over the stored columns of {@code scan}
+   * @param canFail whether it may raise an error, and so must not see the rows below a barrier
+   * @param isConstantPerGroup whether grouping by its operands determines its value
+   */
+  record Definition(Scan scan, String sql, boolean canFail, boolean isConstantPerGroup) {}
+
+  private ComputedColumns(
+      CatalogQuery query, Function<Scalar, Optional<Definition>> definitionFinder) {
+    this.definitionFinder = definitionFinder;
+    allocator = new VariableAllocator(query.nextVariableId());
+    tables = new HashMap<>(query.catalog().tables());
+  }
+
+  /** Returns {@code query} with a catalog that has the added columns. */
+  static CatalogQuery moveToScans(
+      CatalogQuery query, Function<Scalar, Optional<Definition>> definitionFinder) {
+    var columns = new ComputedColumns(query, definitionFinder);
+    Relation relation = Relations.rewrite(query.relation(), columns::rewriteOperator);
+    return new CatalogQuery(
+        relation, columns.allocator.getNextId(), query.catalog().withTables(columns.tables));
+  }
+
+  private Relation rewriteOperator(Relation operator) {
+    boolean acceptsColumns =
+        switch (operator) {
+          case Filter _, Project _ -> true;
+          case Join join -> join.kind() != JoinKind.FULL;
+          // The direct arguments of an ordered-set aggregate may use only keys.
+          case Aggregate aggregate ->
+              aggregate.calls().stream().allMatch(call -> call.order().isEmpty());
+          default -> false;
+        };
+    if (!acceptsColumns) {
+      return operator;
+    }
+    List<Relation> inputs = new ArrayList<>(Relations.listInputs(operator));
+    Relation rewritten = Relations.mapScalars(operator, scalar -> rewriteScalar(scalar, inputs));
+    return Relations.project(Relations.withInputs(rewritten, inputs), operator.columns());
+  }
+
+  /** Adds each column that the result uses to one of {@code inputs}. */
+  private Scalar rewriteScalar(Scalar scalar, List<Relation> inputs) {
+    Definition definition = definitionFinder.apply(scalar).orElse(null);
+    if (definition != null) {
+      Variable variable =
+          variables.computeIfAbsent(definition, _ -> allocator.createVariable(scalar.type()));
+      if (tryAddColumn(inputs, definition, variable)) {
+        return variable;
+      }
+    }
+    return Scalars.mapOperands(scalar, operand -> rewriteScalar(operand, inputs));
+  }
+
+  private boolean tryAddColumn(List<Relation> relations, Definition definition, Variable variable) {
+    relations.replaceAll(relation -> addColumn(relation, definition, variable));
+    return relations.stream().anyMatch(relation -> relation.columns().contains(variable));
+  }
+
+  /** Returns {@code relation} itself unless each of its rows can have the column's value. */
+  private Relation addColumn(Relation relation, Definition definition, Variable variable) {
+    if (relation instanceof Scan scan) {
+      return addScanColumn(scan, definition, variable);
+    }
+    int usableInputCount =
+        switch (relation) {
+          case Filter _, Project _, Sort _, Window _, DistinctOn _ -> 1;
+          case Limit _ when !definition.canFail() -> 1;
+          case Join join when join.kind() != JoinKind.FULL -> join.kind() == JoinKind.INNER ? 2 : 1;
+          case Aggregate(_, var keys, var sets, _)
+              when definition.isConstantPerGroup() && !keys.isEmpty() && sets.isEmpty() ->
+              1;
+          default -> 0;
+        };
+    List<Relation> inputs = new ArrayList<>(Relations.listInputs(relation));
+    if (!tryAddColumn(inputs.subList(0, usableInputCount), definition, variable)) {
+      return relation;
+    }
+    return switch (Relations.withInputs(relation, inputs)) {
+      case Project(var input, var assignments, boolean returnsSets) ->
+          new Project(
+              input, addIfAbsent(assignments, Assignment.ofIdentity(variable)), returnsSets);
+      case Aggregate(var input, var keys, var sets, var calls) ->
+          new Aggregate(input, addIfAbsent(keys, variable), sets, calls);
+      case Relation other -> other;
+    };
+  }
+
+  private Scan addScanColumn(Scan scan, Definition definition, Variable variable) {
+    if (!scan.table().equals(definition.scan().table())
+        || !scan.columns().containsAll(definition.scan().columns())
+        || scan.columns().contains(variable)) {
+      return scan;
+    }
+    var column = new Column("computed#" + variable.id(), variable.type(), false);
+    tables.put(
+        scan.table(),
+        requireNonNull(tables.get(scan.table())).withComputedColumn(column, definition.sql()));
+    return scan.withColumns(
+        addIfAbsent(scan.columnNames(), column.name()), addIfAbsent(scan.columns(), variable));
+  }
+
+  private static <T> List<T> addIfAbsent(List<T> elements, T element) {
+    return Stream.concat(elements.stream(), Stream.of(element)).distinct().toList();
+  }
+}
