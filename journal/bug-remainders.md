@@ -5,7 +5,6 @@ Each bug's own file says what remains, and why. These tests show the remainders,
 | Bug | Test |
 |---|---|
 | K6 | `IncompleteCatalogTest.unreachablePartitionIsNotSkippedByADroppedConstraint` |
-| K8 | `IncompleteCatalogTest.functionThatBuildsItsClockCallHasNoSecondClock` |
 | K51 | `LinkEstimatorTest.isNeverOffThreefoldOnAFastLinkWithJitter` |
 | operations-5 | `UnmarkedConfigTest.appliesNoTruncatedViewThatWasAppended` |
 | operations-29 | `OpenSourceBugsTest.standbyWithoutConfiguredPrimaryIsNotReadBehindAStalledStream` |

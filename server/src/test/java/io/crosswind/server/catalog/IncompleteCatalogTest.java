@@ -73,9 +73,6 @@ class IncompleteCatalogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a clock call is detected only in a function's text",
-      withExceptions = AssertionError.class)
   void functionThatBuildsItsClockCallHasNoSecondClock() throws IOException {
     server.executeScript(
         "eu",

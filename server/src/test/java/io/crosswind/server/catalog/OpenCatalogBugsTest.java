@@ -10,9 +10,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Shows the catalog's known issues. */
+/** Tests system column names, user-defined casts and a source that was never reached. */
 class OpenCatalogBugsTest {
   private static TestPostgres server;
   private static TestNode node;
@@ -44,15 +43,11 @@ class OpenCatalogBugsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the private PostgreSQL has a table in the view's place",
-      withExceptions = AssertionError.class)
   void viewMayHaveAColumnNamedLikeASystemColumn() {
     assertThat(node.query("TABLE a.extents")).isEqualTo("1|2");
   }
 
   @Test
-  @ExpectedToFail(value = "the cast is refused with 0A000", withExceptions = AssertionError.class)
   void userDefinedCastWorksInsideAnExpressionOfANode() {
     assertThat(node.query("SELECT priority::text || to_char(id, 'FM9') FROM a.tickets"))
         .isEqualTo("Low1");
