@@ -7,7 +7,8 @@ column, and LIMIT returned other rows.
 
 **Cause.** The printer took any text with a parenthesis for an expression. PostgreSQL's grammar folds `(- (- 1))` into a literal.
 
-**Fix.** A literal inside parentheses and negations is computed in a subquery, like a bare one.
+**Fix.** A literal inside parentheses and negations is computed in a subquery, like a bare one. The first fix covered only ORDER BY; the
+generator of `preconditions.sql` then found the same error in GROUP BY and DISTINCT.
 
 **Test.** `CasesTest` with `cases/null-constants.sql`.
 

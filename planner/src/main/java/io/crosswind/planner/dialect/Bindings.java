@@ -111,7 +111,11 @@ final class Bindings {
     Binding binding = getBinding(variable);
     return binding.kind() != Kind.SINGLE_USE
         && (binding.kind() == Kind.COLUMN
-            || (binding.sql().contains("(") && !LITERAL_PATTERN.matcher(binding.sql()).matches()));
+            || (binding.sql().contains("(") && !isLiteral(binding.sql())));
+  }
+
+  private static boolean isLiteral(String sql) {
+    return LITERAL_PATTERN.matcher(sql).matches();
   }
 
   /** Returns whether {@code expressions} can repeat the texts of their variables. */
@@ -158,7 +162,10 @@ final class Bindings {
       return Kind.SINGLE_USE;
     }
     boolean isCall = value instanceof Call || value instanceof Case || value instanceof Coalesce;
-    return isCall && value.type().collation() == null && !sql.contains(" COLLATE ")
+    return isCall
+            && value.type().collation() == null
+            && !sql.contains(" COLLATE ")
+            && !isLiteral(sql)
         ? Kind.GROUPABLE
         : Kind.EXPRESSION;
   }
