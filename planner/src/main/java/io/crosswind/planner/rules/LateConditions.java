@@ -6,10 +6,16 @@ import static java.util.stream.Collectors.partitioningBy;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Filter;
 import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.JoinKind;
 import io.crosswind.planner.algebra.Relation.Limit;
+import io.crosswind.planner.algebra.Relation.Scan;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.NullTest;
+import io.crosswind.planner.algebra.Scalar.Or;
 import io.crosswind.planner.algebra.Scalars;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -35,6 +41,31 @@ final class LateConditions {
         : Relations.filter(
             Limit.createBarrier(Relations.filter(input, requireNonNull(conjuncts.get(false)))),
             late);
+  }
+
+  /**
+   * Makes a left join's failing condition read each table of the left input. PostgreSQL then cannot
+   * move that join below the input's joins, but still pushes filters to the scans.
+   */
+  static Relation preserveJoinOrder(Relation operator) {
+    if (!(operator instanceof Join(var kind, var left, var right, var condition))
+        || kind != JoinKind.LEFT
+        || !Scalars.canFailOnRow(condition)
+        || !Relations.contains(left, Join.class::isInstance)) {
+      return operator;
+    }
+    List<Scalar> conjuncts = new ArrayList<>(Scalars.listConjuncts(condition));
+    for (Scan scan : Relations.listScans(left)) {
+      if (Collections.disjoint(scan.columns(), Scalars.listVariables(condition))) {
+        scan.columns().stream()
+            .filter(left.columns()::contains)
+            .findFirst()
+            .ifPresent(column ->
+                conjuncts.add(
+                    new Or(List.of(new NullTest(column, true), new NullTest(column, false)))));
+      }
+    }
+    return new Join(kind, left, right, Scalars.conjoin(conjuncts));
   }
 
   /** A condition on several tables stays, because their join would be a product without it. */

@@ -74,6 +74,7 @@ public final class Normalizer {
     pushPredicates(false);
     if (!isEnabled(Rewrite.ALL)) {
       applyRule(each -> Relations.rewrite(each, LateConditions::addBarrier));
+      applyRule(each -> Relations.rewrite(each, LateConditions::preserveJoinOrder));
     }
     if (isFlattening && hasOperator(Normalizer::isNested)) {
       applyRule(new ColumnPruner()::pruneColumns);

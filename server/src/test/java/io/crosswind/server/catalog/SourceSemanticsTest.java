@@ -190,6 +190,25 @@ class SourceSemanticsTest {
     }
   }
 
+  /** PostgreSQL estimates that the left join is cheaper before the inner one, and then fails. */
+  @Test
+  void leftJoinConditionDoesNotFailOnRowsThatAnEarlierJoinRemoves() {
+    server.executeScript(
+        "a",
+        """
+        CREATE TABLE periods AS
+          SELECT id, CASE WHEN id = 1 THEN 'year' ELSE 'timezone' END AS unit FROM generate_series(1, 30) id;
+        CREATE TABLE selected_periods AS SELECT 1 AS id FROM generate_series(1, 5000);
+        ANALYZE periods, selected_periods
+        """);
+    node.awaitTable("a.selected_periods");
+    String sql =
+        "SELECT count(q.id) FROM a.periods p JOIN a.selected_periods s ON %s LEFT JOIN a.periods q"
+            + " ON q.id = extract(day FROM date_trunc(p.unit, timestamp '2020-01-01'))::int %s";
+    expectRows(sql.formatted("s.id = p.id", ""), "5000");
+    expectRows(sql.formatted("s.id <= p.id", "WHERE p.id = 1"), "5000");
+  }
+
   @Test
   void viewWithSystemColumnNamesFollowsItsDefinition() {
     server.executeScript(

@@ -1,6 +1,7 @@
 package io.crosswind.server.execution.coordinator;
 
 import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.request.PlannerOptions;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.rules.Normalizer;
@@ -33,7 +34,11 @@ final class DataErrorRetry {
 
   /** Returns whether {@code error} is a data error of a plan that had rewrites. */
   static boolean isApplicable(QueryError error, QueryRequest request) {
-    return ERROR_CLASSES.stream().anyMatch(error.sqlState()::startsWith)
+    // An invalid unit of date_trunc or extract is "not supported".
+    boolean isUnsupportedValue =
+        error.kind() == QueryError.Kind.PERMANENT
+            && error.sqlState().equals(SqlState.FEATURE_NOT_SUPPORTED);
+    return (isUnsupportedValue || ERROR_CLASSES.stream().anyMatch(error.sqlState()::startsWith))
         && !request.options().disabledRewrites().contains(ALL_REWRITES);
   }
 
