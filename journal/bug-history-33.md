@@ -6,8 +6,10 @@
 
 **Cause.** The fix of history-1 ruled out every switch while a node was lost.
 
-**Fix.** Only plans that would use that node, or rows that have not left it, are ruled out. Late binding stays off.
+**Fix.** Only plans that would use that node, or rows that have not left it, are ruled out. The first fix covered only reviews; late
+binding now follows the same rule.
 
-**Test.** `StageGraphTest.otherPlanNeedsANodeOnlyForRowsThatHaveNotArrivedWhereItReadsThem`.
+**Test.** `StageGraphTest.otherPlanNeedsANodeOnlyForRowsThatHaveNotArrivedWhereItReadsThem`, and `LateBindingTest`, which
+failed without the second part.
 
 **Cost.** Not measured; none is expected.

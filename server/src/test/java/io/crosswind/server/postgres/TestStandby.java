@@ -47,12 +47,14 @@ public final class TestStandby implements AutoCloseable {
     return executeSql(sql).getFirstRow().getLong(0);
   }
 
-  public CommandResult executeSql(String sql) {
+  public PostgresConnection openConnection() {
     var endpoint = new Endpoint.Tcp("127.0.0.1", port, Endpoint.TlsMode.DISABLE, null);
-    try (PostgresConnection connection =
-        PostgresConnection.open(
-            new ConnectionOptions(
-                endpoint, "postgres", PostgresProcess.SUPERUSER, null, Map.of()))) {
+    return PostgresConnection.open(
+        new ConnectionOptions(endpoint, "postgres", PostgresProcess.SUPERUSER, null, Map.of()));
+  }
+
+  public CommandResult executeSql(String sql) {
+    try (PostgresConnection connection = openConnection()) {
       return connection.execute(sql);
     }
   }

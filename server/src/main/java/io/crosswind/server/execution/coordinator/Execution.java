@@ -255,12 +255,14 @@ final class Execution {
     if (isStopped
         || runningPlan.hasFixedShape()
         || hedgeRace.isRunning()
-        || recovery.hasLostNode()
         || recovery.hasPendingFailure()) {
       return;
     }
     try {
-      lateBinder.findSwitch(runningPlan.getPlan(), offer).ifPresent(this::switchPlan);
+      lateBinder
+          .findSwitch(runningPlan.getPlan(), offer)
+          .filter(this::avoidsLostNodes)
+          .ifPresent(this::switchPlan);
     } catch (RuntimeException failure) {
       fail(QueryError.fromThrowable(failure));
     }
@@ -317,9 +319,11 @@ final class Execution {
     }
     return hedgeRace.isRunning()
         ? hedgeRace.findWinner()
-        : reviewer
-            .findSwitch()
-            .filter(found -> !recovery.hasLostNode() || runningPlan.allowsMove(found.plan()));
+        : reviewer.findSwitch().filter(this::avoidsLostNodes);
+  }
+
+  private boolean avoidsLostNodes(PlanSwitch planSwitch) {
+    return !recovery.hasLostNode() || runningPlan.allowsMove(planSwitch.plan());
   }
 
   private void switchPlan(PlanSwitch planSwitch) {
