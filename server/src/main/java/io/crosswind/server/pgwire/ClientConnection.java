@@ -76,7 +76,7 @@ final class ClientConnection {
           "too many connections: the limit is %d per node"
               .formatted(PgWireServer.MAX_SESSION_COUNT));
     }
-    CancelRequest key = services.cancelRegistry().registerSession(session);
+    CancelRequest key = services.cancelRegistry().registerSession(session::cancelRequest);
     try (session;
         var messages = new MessageQueue(services.dispatcher().createMemoryAccount(login.client()));
         var _ =

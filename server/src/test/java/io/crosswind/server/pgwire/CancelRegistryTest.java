@@ -1,0 +1,41 @@
+package io.crosswind.server.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.TestConfigs;
+import io.crosswind.server.exchange.TcpExchange;
+import io.crosswind.server.source.FakeMembership;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CancelRegistryTest {
+  @Test
+  void returnsOnlyOnceARequestHasOutlastedAnOutageOfItsLink(@TempDir Path directory)
+      throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 2, "sources: []");
+    try (var localExchange = new TcpExchange(config, "n0");
+        var remoteExchange = new TcpExchange(config, "n1")) {
+      var local = new CancelRegistry(localExchange, new FakeMembership(config, "n0", "n0", 1));
+      var remote = new CancelRegistry(remoteExchange, new FakeMembership(config, "n1", "n0", 1));
+      var isCancelled = new AtomicBoolean();
+      CancelRequest key = remote.registerSession(() -> isCancelled.set(true));
+      localExchange.start();
+      CompletableFuture<Void> remoteStart =
+          CompletableFuture.runAsync(
+              remoteExchange::start,
+              CompletableFuture.delayedExecutor(1_500, TimeUnit.MILLISECONDS));
+
+      local.routeRequest(key);
+
+      boolean wasCancelledOnReturn = isCancelled.get();
+      remoteStart.join();
+      assertThat(wasCancelledOnReturn).isTrue();
+    }
+  }
+}
