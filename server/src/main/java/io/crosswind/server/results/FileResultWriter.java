@@ -116,6 +116,9 @@ final class FileResultWriter implements ResultWriter {
 
   @Override
   public void close() {
+    if (!isCommitted) {
+      abortUpload();
+    }
     try {
       file.close();
       Files.deleteIfExists(temporaryPath);
@@ -139,9 +142,16 @@ final class FileResultWriter implements ResultWriter {
       }
     } catch (QueryException failure) {
       LOGGER.debug("result {} will be copied again at its commit", name, failure);
-      upload = null;
+      abortUpload();
     } catch (IOException failure) {
       throw ResultDirectory.createStorageError(failure);
+    }
+  }
+
+  private void abortUpload() {
+    if (upload != null) {
+      upload.abort();
+      upload = null;
     }
   }
 
@@ -151,6 +161,7 @@ final class FileResultWriter implements ResultWriter {
         return Optional.of(upload.finish(Duration.ZERO));
       } catch (QueryException failure) {
         LOGGER.debug("result {} is copied again", name, failure);
+        abortUpload();
       }
     }
     long deadlineNanos = System.nanoTime() + peerTimeout.toNanos();

@@ -61,6 +61,12 @@ final class ResultReplicator {
     this.exchange = exchange;
     this.membership = membership;
     exchange.registerCallHandler(Chunk.class, (_, chunk) -> receiveChunk(chunk));
+    exchange.registerCallHandler(
+        ResultUpload.Abort.class,
+        (_, abort) -> {
+          transfers.invalidate(directory.getTemporaryPath(abort.name(), abort.transferId()));
+          return true;
+        });
   }
 
   /** Returns the other live nodes, nearest first. */
@@ -84,9 +90,11 @@ final class ResultReplicator {
     String sqlState = SqlState.CANNOT_CONNECT_NOW;
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       for (String node : listTargets()) {
+        var upload = new ResultUpload(exchange, node, name, file);
         try {
-          return Optional.of(new ResultUpload(exchange, node, name, file).finish(age));
+          return Optional.of(upload.finish(age));
         } catch (QueryException failure) {
+          upload.abort();
           problem = failure.getError().message();
           sqlState =
               failure.getError().sqlState().equals(SqlState.DISK_FULL)

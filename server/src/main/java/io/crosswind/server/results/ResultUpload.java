@@ -31,6 +31,9 @@ final class ResultUpload {
       long fileByteCount,
       long ageMillis) {}
 
+  /** Makes the receiver delete an unfinished copy. The response is true. */
+  record Abort(String name, long transferId) {}
+
   private final Exchange exchange;
   private final String node;
   private final String name;
@@ -73,6 +76,21 @@ final class ResultUpload {
           SqlState.CONNECTION_FAILURE, "node %s lost a part of the copy".formatted(node));
     }
     return node;
+  }
+
+  /**
+   * Has an unfinished copy deleted, once no chunk can create it again. Does not block. If the node
+   * is unreachable, its own timeout deletes the copy.
+   */
+  void abort() {
+    var _ =
+        CompletableFuture.allOf(inFlight.toArray(CompletableFuture<?>[]::new))
+            .whenCompleteAsync(
+                (_, _) -> {
+                  var _ =
+                      exchange.call(node, new Abort(name, transferId), Boolean.class, BASE_TIMEOUT);
+                },
+                Thread::startVirtualThread);
   }
 
   private void sendChunk(int byteCount, long fileByteCount, Duration age) throws IOException {

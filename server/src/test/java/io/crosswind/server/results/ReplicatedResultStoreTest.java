@@ -20,6 +20,7 @@ import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.query.ResultPage;
 import io.crosswind.server.source.FakeMembership;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -89,6 +90,18 @@ class ReplicatedResultStoreTest {
       bytes[9]++;
       Files.write(file, bytes);
       assertThat(store.readPage("q", 1, holders, null)).isEmpty();
+    }
+  }
+
+  @Test
+  void deletesThePartialCopyOfAnUncommittedResult() throws IOException {
+    try (TestCluster cluster = startCluster(2)) {
+      File copyDirectory = directory.resolve("n1", "results").toFile();
+      try (ResultWriter writer = cluster.getNode("n0").results().createResult("q", 1, COLUMNS)) {
+        appendValues(writer, new Random(1).longs(600_000).mapToObj(Long::toString).toList());
+        await().atMost(TestCluster.TIMEOUT).until(() -> copyDirectory.list().length == 1);
+      }
+      await().atMost(TestCluster.TIMEOUT).until(() -> copyDirectory.list().length == 0);
     }
   }
 
@@ -339,14 +352,18 @@ class ReplicatedResultStoreTest {
 
   private static List<String> writeResult(ResultStore store, List<String> values) {
     try (ResultWriter writer = store.createResult("q", 1, COLUMNS)) {
-      BatchBuilder builder = new BatchBuilder(1, writer::appendBatch);
-      for (String value : values) {
-        builder.setString(0, value);
-        builder.finishRow();
-      }
-      builder.flush();
+      appendValues(writer, values);
       return writer.commit(new CancellationToken());
     }
+  }
+
+  private static void appendValues(ResultWriter writer, List<String> values) {
+    BatchBuilder builder = new BatchBuilder(1, writer::appendBatch);
+    for (String value : values) {
+      builder.setString(0, value);
+      builder.finishRow();
+    }
+    builder.flush();
   }
 
   private static List<String> readValues(ResultStore store, List<String> holders) {
