@@ -208,13 +208,10 @@ final class TableWriter {
         collector.accept(batch);
         memory.addBytes(batch.getByteCount());
       });
-      return changeRows(
-              table,
-              Effect.ADDS_ROWS,
-              List.of(
-                  TableEditor.createInsert(
-                      prefix, types, collector.toRows(types.size()), conflictClause)))
-          .getFirst();
+      return insertRows(
+          table,
+          TableEditor.createInsert(prefix, types, collector.toRows(types.size()), conflictClause),
+          memory);
     } catch (QueryException failure) {
       throw new QueryException(failure.getError().withoutPosition(), failure);
     }
@@ -259,9 +256,7 @@ final class TableWriter {
       Command command =
           Command.of(copy.text().sql())
               .withCopyInput(writer -> writer.writeBytes(data, start, data.length - start));
-      return relocateErrors(
-              copy.text(), () -> changeRows(table, Effect.ADDS_ROWS, List.of(command)))
-          .getFirst();
+      return relocateErrors(copy.text(), () -> insertRows(table, command, memory));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -300,6 +295,14 @@ final class TableWriter {
     TableEditor.Outcome outcome = editor.get().changeRows(table, effect, executions);
     storeTable(transaction.getTables(), outcome.table());
     return outcome.commandTags();
+  }
+
+  /** Closes {@code inputMemory} before the table is charged, so that no row counts twice. */
+  private String insertRows(TemporaryTable table, Command insert, MemoryAccount inputMemory) {
+    TableEditor.Outcome outcome = editor.get().changeRows(table, Effect.ADDS_ROWS, List.of(insert));
+    inputMemory.close();
+    storeTable(transaction.getTables(), outcome.table());
+    return outcome.commandTags().getFirst();
   }
 
   private void storeTable(TemporaryTables previous, TemporaryTable table) {

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 
 /** Queries that would exhaust the heap return PostgreSQL's rows. The node is a separate process. */
 class SmallHeapTest {
@@ -83,6 +86,23 @@ class SmallHeapTest {
             OVER (ORDER BY id ROWS 6 PRECEDING) m
           FROM (SELECT 1000 * x.id + y.id AS id FROM a.numbers x, b.numbers y) pairs) t\
         """);
+  }
+
+  /** The user's share of this heap is 10 MiB, and each table has 6 MB. */
+  @Test
+  void temporaryTableIsChargedOnceWhileItIsFilled() throws Exception {
+    try (Connection connection = node.openConnection("table_writer");
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE bodies AS SELECT body FROM a.documents WHERE id < 12");
+      statement.execute("TRUNCATE bodies");
+      var rows = new StringReader(("x".repeat(999) + "\n").repeat(6_000));
+      assertThat(
+              connection
+                  .unwrap(PGConnection.class)
+                  .getCopyAPI()
+                  .copyIn("COPY bodies FROM STDIN", rows))
+          .isEqualTo(6_000);
+    }
   }
 
   @Test
