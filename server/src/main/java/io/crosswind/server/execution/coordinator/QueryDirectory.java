@@ -110,7 +110,8 @@ final class QueryDirectory {
       QueryReport report = saved.get().report();
       if (callOwner(report, new CancelRequest(id), Boolean.class, MAX_OWNER_WAIT_MILLIS)
           .orElse(false)) {
-        return;
+        // The log has rejected the owner's cancellation if a handover or takeover came first.
+        continue;
       }
       CompletableFuture<Boolean> isCancelled =
           services
