@@ -160,9 +160,10 @@ public final class Cluster implements AutoCloseable {
     startLeaderTask("takeovers", _ -> takeovers.scheduleTakeovers());
     startLeaderTask("gateway-assignment", _ -> gatewayAssigner.assignGateways());
     startLeaderTask(
+        "log-clock", LeaderTasks.CLOCK_CHECK_INTERVAL, _ -> leaderTasks.expireQueries());
+    startLeaderTask(
         "log-maintenance",
         raft -> {
-          leaderTasks.expireQueries();
           leaderTasks.reconcileVoters(raft.voters());
           leaderTasks.moveLeadership(raft.voters());
         });
@@ -240,6 +241,10 @@ public final class Cluster implements AutoCloseable {
   }
 
   private void startLeaderTask(String name, LeaderTask task) {
+    startLeaderTask(name, SETTLED_LEADER_INTERVAL, task);
+  }
+
+  private void startLeaderTask(String name, Duration settledInterval, LeaderTask task) {
     Runnable guardedTask =
         () -> {
           RaftVoter.State raft = voter.getState();
@@ -255,7 +260,6 @@ public final class Cluster implements AutoCloseable {
           }
         };
     tasks.add(
-        new PeriodicTask(
-            name, LEADER_INTERVAL, SETTLED_LEADER_INTERVAL, this::isUnsettled, guardedTask));
+        new PeriodicTask(name, LEADER_INTERVAL, settledInterval, this::isUnsettled, guardedTask));
   }
 }

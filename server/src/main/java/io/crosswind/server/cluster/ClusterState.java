@@ -40,7 +40,7 @@ final class ClusterState implements ReplicatedState {
   private final Runnable onChange;
   private final SequencedMap<Long, ViewOutcome> viewOutcomes = new LinkedHashMap<>();
   private final UploadTable uploads = new UploadTable();
-  private long clockMillis;
+  private volatile long clockMillis;
 
   /** When this process last saw the clock change. It is not replicated. */
   private long clockChangeNanos = System.nanoTime();
@@ -67,7 +67,7 @@ final class ClusterState implements ReplicatedState {
     return views;
   }
 
-  synchronized long getClockMillis() {
+  long getClockMillis() {
     return clockMillis;
   }
 
@@ -78,10 +78,16 @@ final class ClusterState implements ReplicatedState {
         .map(query -> Duration.ofMillis(clockMillis - query.finishedClockMillis()));
   }
 
-  /** Returns whether anything can expire, and the clock has not changed for {@code interval}. */
-  synchronized boolean isClockDue(Duration interval) {
-    return System.nanoTime() - clockChangeNanos >= interval.toNanos()
-        && (countQueries() > 0 || !uploads.listUploads().isEmpty());
+  /**
+   * Returns the clock plus the time since its last change, up to {@code maxStep}. Returns empty if
+   * that time is below {@code minStep}, or nothing can expire.
+   */
+  synchronized Optional<Long> findNextClockMillis(Duration minStep, Duration maxStep) {
+    Duration elapsed = Duration.ofNanos(System.nanoTime() - clockChangeNanos);
+    return elapsed.compareTo(minStep) >= 0
+            && (countQueries() > 0 || !uploads.listUploads().isEmpty())
+        ? Optional.of(clockMillis + Math.min(elapsed.toMillis(), maxStep.toMillis()))
+        : Optional.empty();
   }
 
   synchronized int countQueries() {

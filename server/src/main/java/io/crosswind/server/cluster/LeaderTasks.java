@@ -18,7 +18,15 @@ final class LeaderTasks {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderTasks.class);
   static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(3);
   static final Duration MIN_STABLE_UPTIME = Duration.ofSeconds(3);
+
+  /** The log's clock never advances by more at once. */
   static final Duration CLOCK_INTERVAL = Duration.ofSeconds(60);
+
+  /** How often a leader must call {@link #expireQueries} for the clock to keep pace. */
+  static final Duration CLOCK_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  private static final int CLOCK_STEPS_PER_RETENTION = 60;
+  private static final long MIN_CLOCK_STEP_MILLIS = 500;
   private static final Duration MIN_ADVANTAGE_DURATION = Duration.ofSeconds(3);
   private static final Duration MIN_TRANSFER_INTERVAL = Duration.ofSeconds(10);
 
@@ -47,16 +55,27 @@ final class LeaderTasks {
     this.placement = placement;
   }
 
+  /** Returns the largest advance of the log's clock, which is its precision. */
+  static Duration computeMaxClockStep(Duration resultRetention) {
+    long checkMillis = CLOCK_CHECK_INTERVAL.toMillis();
+    return Duration.ofMillis(
+        Math.clamp(
+            resultRetention.toMillis() / CLOCK_STEPS_PER_RETENTION + checkMillis,
+            MIN_CLOCK_STEP_MILLIS + checkMillis,
+            CLOCK_INTERVAL.toMillis()));
+  }
+
   void expireQueries() {
-    if (state.isClockDue(CLOCK_INTERVAL)) {
-      // One interval at a time keeps a query that finished during a long stall from expiring early.
-      Duration retention =
-          EXTRA_REPORT_RETENTION.plusSeconds(
-              membership.getConfig().limits().resultRetentionSeconds());
-      log.commitCommand(
-          new Command.AdvanceClock(
-              state.getClockMillis() + CLOCK_INTERVAL.toMillis(), retention.toMillis()));
-    }
+    Duration resultRetention =
+        Duration.ofSeconds(membership.getConfig().limits().resultRetentionSeconds());
+    // The limit keeps a query that finished during a long stall from expiring early.
+    Duration maxStep = computeMaxClockStep(resultRetention);
+    state
+        .findNextClockMillis(maxStep.minus(CLOCK_CHECK_INTERVAL), maxStep)
+        .ifPresent(clockMillis ->
+            log.commitCommand(
+                new Command.AdvanceClock(
+                    clockMillis, EXTRA_REPORT_RETENTION.plus(resultRetention).toMillis())));
   }
 
   /** Adds or removes one voter, once every live node has the same list in its configuration. */

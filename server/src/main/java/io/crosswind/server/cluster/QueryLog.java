@@ -55,10 +55,15 @@ public interface QueryLog {
 
   /**
    * Returns the time since the query ended or, if it is unfinished, was submitted. Blocks if the
-   * wall clock says that this exceeds a minute and any retention time: the log's monotonic clock
-   * must then confirm it.
+   * wall clock says that this exceeds a minute: the log's monotonic clock must then confirm it.
    */
   Duration measureAge(QueryReport report);
+
+  /**
+   * Blocks. Returns whether {@code limits.result_retention_s} has passed since the log committed
+   * the final {@code report}. Throws if unsure.
+   */
+  boolean hasRetentionEnded(QueryReport report);
 
   /** Returns whether a leader is known, so that a save is expected to succeed. */
   boolean hasQuorum();

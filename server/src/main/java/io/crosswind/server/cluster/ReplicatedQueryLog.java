@@ -32,7 +32,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -211,23 +210,50 @@ final class ReplicatedQueryLog implements QueryLog {
 
   @Override
   public Duration measureAge(QueryReport report) {
-    long ageMillis =
-        System.currentTimeMillis()
-            - report.submittedEpochMs()
-            - Objects.requireNonNullElse(report.actualMs(), 0L);
+    long ageMillis = computeWallAgeMillis(report);
     long maxMillis = LeaderTasks.CLOCK_INTERVAL.toMillis();
-    long retentionMillis =
-        TimeUnit.SECONDS.toMillis(membership.getConfig().limits().resultRetentionSeconds());
-    if (report.state().isFinal() && ageMillis < retentionMillis) {
-      // A result that has not expired stays readable without a quorum.
-      return Duration.ofMillis(Math.max(0, ageMillis));
-    }
     if (ageMillis > maxMillis) {
-      maxMillis +=
-          callLeader(
-              new LogService.ReadAge(report.id()), Long.class, CALL_TIMEOUT, createElectionWait());
+      maxMillis += fetchLogAgeMillis(report.id());
     }
     return Duration.ofMillis(Math.clamp(ageMillis, 0, maxMillis));
+  }
+
+  @Override
+  public boolean hasRetentionEnded(QueryReport report) {
+    Duration retention =
+        Duration.ofSeconds(membership.getConfig().limits().resultRetentionSeconds());
+    long wallAgeMillis = computeWallAgeMillis(report);
+    boolean hasWallClockPassed = wallAgeMillis >= retention.toMillis();
+    // The first step after the commit may count time before it.
+    long stepMillis = LeaderTasks.computeMaxClockStep(retention).toMillis();
+    // That step was longer under an earlier release or a longer retention, so the wall clock must
+    // agree, unless it lags the log's clock by more than any step.
+    long minLogAgeMillis =
+        Math.max(
+            retention.toMillis() + stepMillis,
+            hasWallClockPassed ? 0 : wallAgeMillis + LeaderTasks.CLOCK_INTERVAL.toMillis());
+    Optional<Long> localAgeMillis =
+        findFinishedLocally(() -> localState.findQueryWithoutLock(report.id()))
+            .map(query -> localState.getClockMillis() - query.finishedClockMillis());
+    if (localAgeMillis.isPresent() && localAgeMillis.get() >= minLogAgeMillis) {
+      return true;
+    }
+    // A result that has not expired stays readable without a quorum.
+    boolean isLeaderNeeded =
+        hasWallClockPassed
+            || (localAgeMillis.isEmpty() && finishedQueries.getIfPresent(report.id()) == null);
+    return isLeaderNeeded && fetchLogAgeMillis(report.id()) >= minLogAgeMillis;
+  }
+
+  /** Returns the time since the query's last row or, if it is unfinished, its submission. */
+  private static long computeWallAgeMillis(QueryReport report) {
+    return System.currentTimeMillis()
+        - report.submittedEpochMs()
+        - Objects.requireNonNullElse(report.actualMs(), 0L);
+  }
+
+  private long fetchLogAgeMillis(String id) {
+    return callLeader(new LogService.ReadAge(id), Long.class, CALL_TIMEOUT, createElectionWait());
   }
 
   /** Called periodically, so that {@link #hasQuorum} knows when the leader was last seen. */

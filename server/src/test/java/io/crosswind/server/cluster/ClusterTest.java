@@ -346,6 +346,38 @@ class ClusterTest {
   }
 
   @Test
+  void retentionEndsOnANodeWhoseWallClockIsBehind() throws IOException {
+    String sections = "sources: []\nlimits: {result_retention_s: 1}";
+    try (var cluster =
+        new TestCluster(directory, TestConfigs.createConfig(directory, 1, sections))) {
+      QueryLog log = cluster.getLog("n0");
+      log.saveQuery(createQuery("q", "n0", null)).join();
+      long futureEpochMs = System.currentTimeMillis() + Duration.ofHours(1).toMillis();
+      var report =
+          new QueryReport(
+              "q",
+              "analyst",
+              "SELECT 1",
+              futureEpochMs,
+              QueryState.SUCCEEDED,
+              "n0",
+              1,
+              5,
+              9,
+              5L,
+              0,
+              null,
+              List.of(),
+              List.of(),
+              List.of(),
+              0,
+              List.of());
+      log.finishQuery(report, List.of()).join();
+      await().atMost(TIMEOUT).until(() -> log.hasRetentionEnded(report));
+    }
+  }
+
+  @Test
   void movesABusyServerAtOnceFromAGatewayThatDrainsForAFault() throws IOException {
     try (var cluster =
         new TestCluster(directory, TestConfigs.createConfig(directory, 3, SOURCES))) {

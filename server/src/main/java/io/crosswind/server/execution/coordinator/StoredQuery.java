@@ -11,7 +11,6 @@ import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.ResultPage;
 import io.crosswind.server.results.ResultStore;
 import io.crosswind.server.results.ResultWriter;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,9 +28,6 @@ final class StoredQuery {
    * journal/clients-http-lookups.md.
    */
   private static final int MAX_INLINE_BYTE_COUNT = 2048;
-
-  /** Covers the commit after the last row, and the usual difference between nodes' clocks. */
-  private static final Duration EXPIRY_MARGIN = Duration.ofSeconds(2);
 
   private StoredQuery() {}
 
@@ -68,10 +64,8 @@ final class StoredQuery {
       throw new QueryException(
           SqlState.INVALID_PARAMETER_VALUE, "cursor must be a next_cursor of this result");
     }
-    Duration maxAge =
-        EXPIRY_MARGIN.plusSeconds(services.config().get().limits().resultRetentionSeconds());
     return Optional.ofNullable(query.inlineResult())
-        .filter(_ -> services.queryLog().measureAge(query.report()).compareTo(maxAge) < 0);
+        .filter(_ -> !services.queryLog().hasRetentionEnded(query.report()));
   }
 
   private static void deliverResult(
