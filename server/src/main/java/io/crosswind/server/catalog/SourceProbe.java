@@ -241,7 +241,10 @@ public final class SourceProbe {
         return response.get();
       }
       Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
-      waitNanos += Math.min(System.nanoTime() - startNanos, CALL_TIMEOUT.toNanos());
+      // The time without a leader does not count, because only a leader replaces a gateway.
+      if (!isServerReachable || membership.findLeader().isPresent()) {
+        waitNanos += Math.min(System.nanoTime() - startNanos, CALL_TIMEOUT.toNanos());
+      }
     }
   }
 

@@ -277,7 +277,8 @@ final class GossipMembership implements Membership {
   }
 
   /** Returns the live node that claims leadership in the highest term. */
-  Optional<String> findLeader() {
+  @Override
+  public Optional<String> findLeader() {
     return listNodes().stream()
         .map(NodeConfig::id)
         .filter(node -> getLeaderTerm(node) > 0)

@@ -39,6 +39,9 @@ public interface Membership {
   /** Returns the configured nodes, alive or not. */
   List<NodeConfig> listNodes();
 
+  /** Returns the node that leads the query log. Without one, no gateway is replaced. */
+  Optional<String> findLeader();
+
   /** Returns the gateway of a primary or replica; empty while it has no live one. */
   Optional<String> findGateway(String server);
 

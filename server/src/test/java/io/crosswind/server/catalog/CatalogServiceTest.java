@@ -377,6 +377,28 @@ class CatalogServiceTest {
   }
 
   @Test
+  void proofOfAReachableSourceIsAwaitedWhileNoLeaderCanReplaceItsGateway() throws Exception {
+    ClusterConfig config = createConfig("b", TABLES);
+    var hasLeader = new AtomicBoolean();
+    Membership membership = createMembership(config, hasLeader::get);
+    Membership leaderlessMembership =
+        Reflection.newProxy(
+            Membership.class,
+            (_, method, arguments) ->
+                method.getName().equals("findLeader") && !hasLeader.get()
+                    ? Optional.empty()
+                    : method.invoke(membership, arguments));
+    startNode(config, "n0");
+    CompletableFuture<SourceProbe.Response> response =
+        startNode(config, "n1", leaderlessMembership)
+            .getSourceProbe()
+            .sendRequest(createStaleRequest(config));
+    Thread.sleep(23_000);
+    hasLeader.set(true);
+    assertThat(response.get().change()).isNotNull();
+  }
+
+  @Test
   void proofOfAReachableSourceFailsWithoutAGateway() throws Exception {
     ClusterConfig config = createConfig("b", TABLES);
     SourceProbe probe =

@@ -10,7 +10,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TakeoverTest {
@@ -109,13 +114,7 @@ class TakeoverTest {
   void queryThatIsCancelledDuringItsTakeoverStops() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(3);
         var coordinator = new ApiClient(cluster, 2, "root", "")) {
-      breakResultDirectory(cluster);
-      cluster.waitForGateways();
-      // The other nodes cannot plan the query while their table is at a source that is down.
-      for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
-        configureSlowTable(cluster, nodeIndex, nodeIndex == 2 ? "sales" : "down");
-      }
-      TestPostgres.waitUntil(() -> cluster.runQuery(0, "TABLE slow_rows").startsWith("08"));
+      blockTakeoverPlanning(cluster);
       String path =
           coordinator.postSql("TABLE slow_rows").headers().firstValue("Location").orElseThrow();
       TestPostgres.waitUntil(() -> coordinator.getPath(path).body().contains("\"attempt\":2"));
@@ -128,6 +127,64 @@ class TakeoverTest {
       Thread.sleep(3_000);
       TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 0);
     }
+  }
+
+  @Test
+  void statementTimeoutEndsThePlanningOfATakeover() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(3);
+        var coordinator = new ApiClient(cluster, 2, "root", "")) {
+      blockTakeoverPlanning(cluster);
+      String body =
+          """
+          {"sql": "TABLE slow_rows", "settings": {"statement_timeout": "3s"}}
+          """;
+      String path = coordinator.waitForQuery(coordinator.sendRequest("POST", "/v1/queries", body));
+
+      JsonNode report = coordinator.getPath(path).parseJson();
+      assertThat(report.path("error").path("sqlstate").asText()).isEqualTo("57014");
+      assertThat(report.path("actual_ms").asLong()).isBetween(2_900L, 15_000L);
+    }
+  }
+
+  /** About one in four of these requests reaches node 2 while its handover is being committed. */
+  @Test
+  void cancellationDuringAHandoverIsCommitted() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(3);
+        var coordinator = new ApiClient(cluster, 2, "root", "")) {
+      breakResultDirectory(cluster);
+      Supplier<String> cancellation =
+          () ->
+              coordinator
+                  .postSql("TABLE sales.slow_rows")
+                  .headers()
+                  .firstValue("Location")
+                  .map(path -> coordinator.sendRequest("DELETE", path, ""))
+                  .filter(response -> response.status() == 200)
+                  .map(ApiClient.Response::body)
+                  .orElse("");
+      List<String> reports = new ArrayList<>();
+      for (int round = 0; round < 15; round++) {
+        Stream.generate(
+                () -> CompletableFuture.supplyAsync(cancellation, Thread::startVirtualThread))
+            .limit(4)
+            .toList()
+            .forEach(report -> reports.add(report.join()));
+      }
+      assertThat(reports)
+          .filteredOn(report -> !report.isEmpty())
+          .isNotEmpty()
+          .allMatch(report -> report.contains("\"state\":\"cancelled\""));
+    }
+  }
+
+  /** The nodes that take over from node 2 have {@code slow_rows} at a source that is down. */
+  private static void blockTakeoverPlanning(TestCluster cluster) throws IOException {
+    breakResultDirectory(cluster);
+    cluster.waitForGateways();
+    for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+      configureSlowTable(cluster, nodeIndex, nodeIndex == 2 ? "sales" : "down");
+    }
+    TestPostgres.waitUntil(() -> cluster.runQuery(0, "TABLE slow_rows").startsWith("08"));
   }
 
   private static void configureSlowTable(TestCluster cluster, int nodeIndex, String source)

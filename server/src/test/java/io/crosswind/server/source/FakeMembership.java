@@ -56,6 +56,11 @@ public final class FakeMembership implements Membership {
   }
 
   @Override
+  public Optional<String> findLeader() {
+    return Optional.of(gateway);
+  }
+
+  @Override
   public Optional<String> findGateway(String server) {
     return Optional.of(gateway);
   }

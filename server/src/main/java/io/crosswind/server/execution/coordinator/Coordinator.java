@@ -94,7 +94,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
   public RunningQuery startQuery(QueryRequest request, CancellationToken cancellation) {
     Submission submission = submit(request, false, null, cancellation);
     StreamedQuery query = new StreamedQuery(submission.attempt(), cancellation);
-    awaitSave(submission);
+    awaitSave(submission, submission.attempt().getCancellation());
     return query;
   }
 
@@ -104,7 +104,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
     Submission submission = submit(request, true, idempotencyKey, new CancellationToken());
     Thread.startVirtualThread(
         () -> StoredQuery.storeResult(submission.attempt(), submission.save(), services));
-    return awaitSave(submission).report();
+    return awaitSave(submission, new CancellationToken()).report();
   }
 
   @Override
@@ -113,7 +113,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
     if (analyze) {
       Submission submission = submit(request, false, null, cancellation);
       try (StreamedQuery query = new StreamedQuery(submission.attempt(), cancellation)) {
-        awaitSave(submission);
+        awaitSave(submission, submission.attempt().getCancellation());
         query.forEachBatch(_ -> {});
         cancellation.await(submission.attempt().finishExecution());
         return ExplainFormatter.formatReport(query.getReport());
@@ -345,15 +345,16 @@ public final class Coordinator implements QueryService, AutoCloseable {
   }
 
   /** Stops the attempt if the log refuses it, or already holds its idempotency key. */
-  private SavedQuery awaitSave(Submission submission) {
+  private SavedQuery awaitSave(Submission submission, CancellationToken cancellation) {
     QueryAttempt attempt = submission.attempt();
     try {
-      SavedQuery saved = new CancellationToken().await(submission.save());
+      SavedQuery saved = cancellation.await(submission.save());
       if (!saved.report().id().equals(attempt.getSavedReport().id())) {
         attempt.discard(QueryAttempt.CANCELLED);
       }
       return saved;
     } catch (QueryException refusal) {
+      cancellation.throwIfCancelled();
       attempt.discard(QueryAttempt.CANCELLED);
       QueryMetrics.recordRefusal(refusal.getError());
       throw refusal;

@@ -1,5 +1,6 @@
 package io.crosswind.server.execution.coordinator;
 
+import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.estimation.TokenBucket;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.FairExecutor;
@@ -63,8 +64,10 @@ final class PlanningGate {
       CancellationToken cancellation,
       Supplier<T> search) {
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.receivedNanos());
-    long timeoutMillis =
-        request.timeoutMillis() > 0 ? Math.max(1, request.timeoutMillis() - elapsedMillis) : 0;
+    long timeoutMillis = request.timeoutMillis() > 0 ? request.timeoutMillis() - elapsedMillis : 0;
+    if (request.timeoutMillis() > 0 && timeoutMillis <= 0) {
+      throw new QueryException(QueryAttempt.TIMED_OUT);
+    }
     return EXECUTOR.runTask(request.user(), maxQueueMillis, timeoutMillis, cancellation, search);
   }
 

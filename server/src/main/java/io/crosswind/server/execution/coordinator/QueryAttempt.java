@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 final class QueryAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryAttempt.class);
   private static final long MIN_COMMIT_TIMEOUT_MILLIS = 1_000;
-  private static final QueryError TIMED_OUT =
+  static final QueryError TIMED_OUT =
       QueryError.of(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
   static final QueryError CANCELLED =
       QueryError.ofCancellation("canceling statement due to user request");
@@ -45,7 +45,7 @@ final class QueryAttempt {
   private final CoordinatorServices services;
   private final ReportRouter reportRouter;
   private final RequestBuilder requestBuilder;
-  private final RetryBudget retryBudget = new RetryBudget(System::nanoTime);
+  private final RetryBudget retryBudget;
   private final CancellationToken cancellation = new CancellationToken();
 
   private final CompletableFuture<QueryReport> publication = new CompletableFuture<>();
@@ -78,19 +78,25 @@ final class QueryAttempt {
     this.reservation = reservation;
     this.services = services;
     this.reportRouter = reportRouter;
+    retryBudget = new RetryBudget(System::nanoTime, services.queryLog()::hasQuorum);
     QueryRequest request = query.request();
-    long limitMillis = services.config().get().limits().queryTimeoutMs();
     context =
         new Assignment.QueryContext(
             savedReport.id(),
             request.user(),
             request.settings(),
-            request.timeoutMillis() > 0
-                ? Math.min(request.timeoutMillis(), limitMillis)
-                : limitMillis,
+            limitTimeoutMillis(request.timeoutMillis(), services),
             isStored ? savedReport.attempt() : 0,
             request.options().assumedConditions());
     execution = new Execution(context, query, reservation, retryBudget, services, reportRouter);
+  }
+
+  /**
+   * Applies {@code limits.query_timeout_ms} to a {@code statement_timeout}, which is 0 for none.
+   */
+  static long limitTimeoutMillis(long timeoutMillis, CoordinatorServices services) {
+    long limitMillis = services.config().get().limits().queryTimeoutMs();
+    return timeoutMillis > 0 ? Math.min(timeoutMillis, limitMillis) : limitMillis;
   }
 
   synchronized void start(AdoptableStages adoptable) {

@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,9 +74,10 @@ final class QueryTakeover {
             SqlState.CONNECTION_FAILURE,
             "%d nodes failed while they coordinated the query".formatted(MAX_ATTEMPT));
       }
-      awaitCatalog();
-      PlannedQuery newQuery =
-          new RetryBudget(System::nanoTime).retryPlanning(() -> planQuery(saved));
+      Duration age = retryPlanning(() -> services.queryLog().measureAge(report));
+      long receivedNanos = System.nanoTime() - age.toNanos();
+      awaitCatalog(saved, receivedNanos);
+      PlannedQuery newQuery = retryPlanning(() -> planQuery(saved, receivedNanos));
       AdoptableStages adoptable = offers.selectStages(newQuery.request().query());
       PlannedQuery query = planRemainder(newQuery, adoptable);
       offers.rejectUnusedOffers(query.plan().stages());
@@ -107,18 +109,29 @@ final class QueryTakeover {
   }
 
   /** Names and column types may resolve differently before every source has been imported. */
-  private void awaitCatalog() {
+  private void awaitCatalog(SavedQuery saved, long receivedNanos) {
     long startNanos = System.nanoTime();
     while (!services.catalogService().isLoaded()
         && System.nanoTime() - startNanos < CATALOG_TIMEOUT.toNanos()) {
+      checkTimeout(saved, receivedNanos);
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
     }
   }
 
-  private PlannedQuery planQuery(SavedQuery saved) {
+  private void checkTimeout(SavedQuery saved, long receivedNanos) {
+    if (Duration.ofNanos(System.nanoTime() - receivedNanos).toMillis()
+        >= QueryAttempt.limitTimeoutMillis(saved.timeoutMillis(), services)) {
+      throw new QueryException(QueryAttempt.TIMED_OUT);
+    }
+  }
+
+  private <T> T retryPlanning(Supplier<T> planner) {
+    return new RetryBudget(System::nanoTime, services.queryLog()::hasQuorum).retryPlanning(planner);
+  }
+
+  private PlannedQuery planQuery(SavedQuery saved, long receivedNanos) {
+    checkTimeout(saved, receivedNanos);
     QueryReport report = saved.report();
-    long ageNanos = services.queryLog().measureAge(report).toNanos();
-    long receivedNanos = System.nanoTime() - ageNanos;
     QueryRequest request =
         requestBuilder.buildRequest(
             new ClientQuery(
@@ -142,21 +155,20 @@ final class QueryTakeover {
       return query;
     }
     ExecutionProgress progress = adoptable.toProgress();
-    return new RetryBudget(System::nanoTime)
-        .retryPlanning(() ->
-            PlanningGate.runSearch(
-                query.request().origin(),
-                services.config().get().limits(),
-                () -> {
-                  CostModel costModel = services.telemetry().getCostModel();
-                  Plan plan = query.planSpace().choosePlan(costModel, progress, query.random());
-                  return new PlannedQuery(
-                      query.request(),
-                      query.planSpace(),
-                      query.random(),
-                      plan,
-                      costModel.predictPlan(plan, progress));
-                }));
+    return retryPlanning(() ->
+        PlanningGate.runSearch(
+            query.request().origin(),
+            services.config().get().limits(),
+            () -> {
+              CostModel costModel = services.telemetry().getCostModel();
+              Plan plan = query.planSpace().choosePlan(costModel, progress, query.random());
+              return new PlannedQuery(
+                  query.request(),
+                  query.planSpace(),
+                  query.random(),
+                  plan,
+                  costModel.predictPlan(plan, progress));
+            }));
   }
 
   private void failQuery(QueryReport report, QueryError error) {

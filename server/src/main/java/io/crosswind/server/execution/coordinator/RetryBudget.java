@@ -5,12 +5,14 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
  * Limits how often and for how long one query is retried. Failures that are far apart count as
- * separate incidents, so that a long query survives several.
+ * separate incidents, so that a long query survives several. No gateway can be replaced without a
+ * quorum, so an incident's time starts again when the quorum returns.
  */
 final class RetryBudget {
   private static final long MAX_INCIDENT_NANOS = Duration.ofSeconds(20).toNanos();
@@ -23,12 +25,14 @@ final class RetryBudget {
   private static final int MAX_INCIDENT_COUNT = 10;
 
   private final LongSupplier nanoClock;
+  private final BooleanSupplier hasQuorum;
   private int incidentCount;
   private long incidentStartNanos;
   private long lastRetryNanos;
   private long delayNanos;
 
-  RetryBudget(LongSupplier nanoClock) {
+  RetryBudget(LongSupplier nanoClock, BooleanSupplier hasQuorum) {
+    this.hasQuorum = hasQuorum;
     this.nanoClock = nanoClock;
   }
 
@@ -46,7 +50,7 @@ final class RetryBudget {
    * Plans after the backoff, and again while a source or gateway that it needs is unreachable or
    * starting.
    */
-  PlannedQuery retryPlanning(Supplier<PlannedQuery> planner) {
+  <T> T retryPlanning(Supplier<T> planner) {
     while (true) {
       while (!tryStartRetry()) {
         Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(FIRST_DELAY_NANOS));
@@ -75,6 +79,8 @@ final class RetryBudget {
       delayNanos = 0;
     } else if (nowNanos - lastRetryNanos < delayNanos) {
       return false;
+    } else if (!hasQuorum.getAsBoolean()) {
+      incidentStartNanos = nowNanos;
     }
 
     lastRetryNanos = nowNanos;

@@ -153,7 +153,7 @@ final class WarmUp {
               context,
               query,
               reservation,
-              new RetryBudget(System::nanoTime),
+              new RetryBudget(System::nanoTime, () -> true),
               services,
               reportRouter);
       try {

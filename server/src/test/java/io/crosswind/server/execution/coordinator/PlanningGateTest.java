@@ -1,10 +1,12 @@
 package io.crosswind.server.execution.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.request.PlannerOptions;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.LimitsConfig;
 import io.crosswind.server.query.ClientQuery;
 import io.crosswind.server.query.QueryContext;
@@ -44,5 +46,27 @@ class PlanningGateTest {
             .limit(3L * Runtime.getRuntime().availableProcessors())
             .toList();
     assertThat(searches).allMatch(CompletableFuture::join);
+  }
+
+  /** Planning is repeated while a source has no gateway, and each search may be very short. */
+  @Test
+  void startsNoSearchAfterTheStatementTimeout() {
+    var request =
+        new ClientQuery(
+            "analyst",
+            "SELECT",
+            List.of(),
+            List.of(),
+            SessionSettings.createDefault("UTC"),
+            PlannerOptions.DEFAULT,
+            100,
+            List.of(),
+            System.nanoTime() - 1_000_000_000,
+            QueryContext.EMPTY);
+    for (int round = 0; round < 20; round++) {
+      assertThatThrownBy(
+              () -> PlanningGate.runSearch(request, 1_000, new CancellationToken(), () -> true))
+          .hasMessageContaining("statement timeout");
+    }
   }
 }

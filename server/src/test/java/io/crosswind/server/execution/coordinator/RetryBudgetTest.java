@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class RetryBudgetTest {
   private final AtomicLong nowNanos = new AtomicLong();
-  private final RetryBudget budget = new RetryBudget(nowNanos::get);
+  private final RetryBudget budget = new RetryBudget(nowNanos::get, () -> true);
 
   @Test
   void retriesAtOnceAndThenBacksOff() {
