@@ -166,4 +166,24 @@ class OpenClusterBugsTest {
           .isGreaterThan(0.7 * (double) stopwatch.elapsed().toMillis());
     }
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "a source's view has no column statistics",
+      withExceptions = AssertionError.class)
+  void estimatesTheRowsOfARangeOfASourceView() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1);
+        var client = new ApiClient(cluster, 0, "root", "")) {
+      cluster.getSource().executeScript("sales", "CREATE VIEW all_orders AS TABLE orders");
+      for (String relation : List.of("orders", "all_orders")) {
+        String path =
+            client.waitForQuery(
+                client.postSql(
+                    "SELECT id FROM sales.%s WHERE id BETWEEN 1 AND 10000".formatted(relation)));
+        assertThat(client.getPath(path).parseJson().at("/stages/0/estimated_rows").asLong())
+            .as(relation)
+            .isBetween(5_000L, 20_000L);
+      }
+    }
+  }
 }
