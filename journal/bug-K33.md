@@ -12,9 +12,11 @@ difference in 20,790 executions (schemas 130 to 133, with `DataErrorRetry` disab
 - A node has no index on the rows that it fetches, so a join on an OR or an inequality compares all pairs.
 - The other three timeouts were not traced.
 
-**Fix.** None; it is open. The usual remedy for underestimates, `enable_nestloop = off`, is already set on nodes, and would cost sources
-their index lookups. No other was tried.
+**Fix.** A node indexes the columns that a join on an OR of equalities compares, as it does for correlated subqueries. A join on an
+inequality alone stays open where the private PostgreSQL runs it: an index there would also be built for the many that are not selective.
+The usual remedy for underestimates, `enable_nestloop = off`, is already set on nodes, and would cost sources their index lookups.
 
-**Test.** `CasesTest.joinsOnADisjunctionWithinTheTimeoutUnderEveryPlan` is an expected failure, under the plan without rewrites.
+**Test.** `CasesTest.joinsOnADisjunctionWithinTheTimeoutUnderEveryPlan`, which was an expected failure.
 
-**Cost.** None. bug-engine-8.md and bug-K32.md each fix another cause of this symptom.
+**Cost.** The inputs of such a join are loaded into tables and indexed; not measured. bug-engine-8.md and bug-K32.md each fix another cause
+of this symptom.

@@ -103,31 +103,50 @@ public final class FeedAnalysis {
     return used;
   }
 
-  /** Returns the sets of {@code columns} that correlated subtrees search by equality. */
+  /**
+   * Returns the sets of {@code columns} that correlated subtrees, or joins on a disjunction, search
+   * by equality.
+   */
   static List<List<Integer>> listLookupColumns(Relation relation, List<Variable> columns) {
     Set<List<Integer>> lookups = new LinkedHashSet<>();
     Relations.visit(
         relation,
         operator -> {
           if ((operator instanceof Filter || operator instanceof Join)
-              && !Collections.disjoint(operator.columns(), columns)
-              && !Relations.listFreeVariables(operator).isEmpty()) {
-            List<Integer> indexes = new ArrayList<>();
-            for (Scalar conjunct :
-                Scalars.listConjuncts(Relations.listScalars(operator).getFirst())) {
-              if (conjunct instanceof Comparison(var comparator, var left, var right)
-                  && comparator == Comparator.EQUAL) {
-                addLookupColumn(left, right, columns, indexes);
-                addLookupColumn(right, left, columns, indexes);
-              }
-            }
-            if (!indexes.isEmpty()) {
+              && !Collections.disjoint(operator.columns(), columns)) {
+            Scalar condition = Relations.listScalars(operator).getFirst();
+            List<Integer> indexes = listEqualityColumns(condition, columns);
+            if (indexes.isEmpty()) {
+              Scalars.listConjuncts(condition)
+                  .forEach(conjunct -> lookups.addAll(listDisjunctColumns(conjunct, columns)));
+            } else if (!Relations.listFreeVariables(operator).isEmpty()) {
               lookups.add(indexes);
             }
           }
         });
 
     return List.copyOf(lookups);
+  }
+
+  /** Returns the lookup of each operand of an OR, if each has one. */
+  private static List<List<Integer>> listDisjunctColumns(Scalar conjunct, List<Variable> columns) {
+    List<List<Integer>> lookups =
+        conjunct instanceof Scalar.Or(var operands)
+            ? operands.stream().map(operand -> listEqualityColumns(operand, columns)).toList()
+            : List.of();
+    return lookups.stream().anyMatch(List::isEmpty) ? List.of() : lookups;
+  }
+
+  private static List<Integer> listEqualityColumns(Scalar condition, List<Variable> columns) {
+    List<Integer> indexes = new ArrayList<>();
+    for (Scalar conjunct : Scalars.listConjuncts(condition)) {
+      if (conjunct instanceof Comparison(var comparator, var left, var right)
+          && comparator == Comparator.EQUAL) {
+        addLookupColumn(left, right, columns, indexes);
+        addLookupColumn(right, left, columns, indexes);
+      }
+    }
+    return indexes;
   }
 
   private static void addLookupColumn(

@@ -11,8 +11,8 @@ import java.util.Map;
  * @param types the type of each projected column
  * @param isRequired whether the consumer's output is empty if this input is, so that it need not
  *     run
- * @param lookupColumns sets of columns that correlated subqueries search by equality; the private
- *     PostgreSQL indexes them if the input is large
+ * @param lookupColumns sets of columns that correlated subqueries or joins on an OR search by
+ *     equality; the private PostgreSQL indexes them if the input is large
  */
 public record Input(
     List<Long> producerIds,
