@@ -12,6 +12,9 @@ random plan could decline it.
 PostgreSQL itself decides whether it is needed. The stage's rows are withheld until it ends. No plan may decline the guard of an input that
 is predicted to take ten times as long as the outer rows plus 2 s. The coordinator accepts only guard IDs that the planner put in the stage.
 
+A random plan could still have a source evaluate a guarded, correlated subquery for all outer values, and with it an uncorrelated one inside.
+The fix of K50 exposed that. Such a subquery is no longer evaluated ahead.
+
 **Test.** `CasesTest` with `cases/guards.sql`, and the case of `cases/queries.sql` under all plans again.
 
 **Cost.** A needed expensive subquery costs one more planning. Not measured.

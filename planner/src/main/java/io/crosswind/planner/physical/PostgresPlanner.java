@@ -315,7 +315,7 @@ final class PostgresPlanner {
         || outerVariables.isEmpty()
         || !query.allowsNodeStages()
         || !query.allowsEarlyErrors()
-        || (isGuarded && canFail(subtree))
+        || (isGuarded && (canFail(subtree) || Decorrelator.hasUncorrelatedValue(subtree)))
         || !isTransportable(subtree)
         || !Determinism.isDeterministic(subtree)
         || Relations.contains(
@@ -348,7 +348,8 @@ final class PostgresPlanner {
   private @Nullable Relation joinWithDomain(Relation relation) {
     boolean isWhole = query.locator.isLocal(relation) && !Orderings.isOrdered(relation);
     PartialSteps steps = isWhole ? null : PartialSteps.split(query, relation).orElse(null);
-    if (!isWhole && (steps == null || relation instanceof Filter)) {
+    if ((!isWhole && (steps == null || relation instanceof Filter))
+        || (isGuarded && Decorrelator.hasUncorrelatedValue(relation))) {
       return null;
     }
     Relation inner = steps == null ? relation : steps.partial();

@@ -88,6 +88,16 @@ public final class Decorrelator {
                 .anyMatch(scalar -> hasGuardedOperation(scalar, allowsEarlyErrors)));
   }
 
+  /** If the subtree is evaluated ahead, such a value is computed although no row may need it. */
+  public static boolean hasUncorrelatedValue(Relation relation) {
+    return Relations.contains(
+        relation,
+        operator ->
+            operator instanceof Aggregate
+                && Constraints.hasOneRow(operator)
+                && Relations.listFreeVariables(operator).isEmpty());
+  }
+
   private static boolean hasGuardedOperation(Scalar scalar, boolean allowsEarlyErrors) {
     return Scalars.contains(
         scalar,

@@ -119,9 +119,19 @@ record SubqueryUnnester(
           remaining.add(conjunct);
         }
       }
-      remaining.replaceAll(conjunct -> unnestScalars(conjunct, true, false));
+      remaining.replaceAll(conjunct -> unnestScalars(conjunct, benefitsFromJoin(conjunct), false));
       relation = Relations.filter(relation, remaining);
       return relation;
+    }
+
+    /**
+     * A source evaluates an uncorrelated subquery once. As an input of a join without an equality,
+     * it would be repeated for each row of an underestimated outer input.
+     */
+    private boolean benefitsFromJoin(Scalar conjunct) {
+      return (conjunct instanceof Scalar.Comparison comparison
+              && comparison.comparator() == Scalar.Comparator.EQUAL)
+          || constraints.joinsSources(new Filter(relation, conjunct));
     }
 
     private boolean addSemiJoin(Subquery subquery, boolean isNegated) {
@@ -199,7 +209,7 @@ record SubqueryUnnester(
       Relation right = subquery.relation();
       if (isGuarded
           && (Decorrelator.needsGuard(right, /* allowsEarlyErrors= */ false)
-              || Relations.contains(right, SubqueryUnnester::isUncorrelatedValue))) {
+              || Decorrelator.hasUncorrelatedValue(right))) {
         return scalar;
       }
       if (!Constraints.hasOneRow(right)
@@ -232,13 +242,6 @@ record SubqueryUnnester(
       hasJoined = true;
       return value;
     }
-  }
-
-  /** As an input of a join, such a subquery would run although no row may need it. */
-  private static boolean isUncorrelatedValue(Relation relation) {
-    return relation instanceof Aggregate
-        && Constraints.hasOneRow(relation)
-        && Relations.listFreeVariables(relation).isEmpty();
   }
 
   /** Removes the top operators that do not decide whether there is a row. */

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.crosswind.server.IntermittentFailure;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
@@ -99,7 +98,6 @@ class IncompleteCatalogTest {
   }
 
   @Test
-  @IntermittentFailure("the source expects one outer row, and repeats the subquery for each")
   void joinWithoutEqualityFinishesUnderStaleRowCounts() throws IOException {
     server.executeScript(
         "eu",

@@ -65,3 +65,9 @@ SELECT p.id, o.id FROM people p LEFT JOIN other o ON o.id = p.id AND (p.id > 0 O
 SELECT sum(CASE WHEN id > 5 THEN (SELECT count(*) FROM attributes x JOIN attributes y ON x.id < y.id) END) FROM people;
 SELECT CASE WHEN id > 5 THEN (SELECT max(o.id) FROM other o WHERE o.id < p.id + (SELECT count(*) FROM attributes x JOIN attributes y ON x.id < y.id)) END FROM people p;
 SELECT (SELECT o.id FROM orders o WHERE o.id = p.id AND (p.id > 0 OR o.id = (SELECT count(*) FROM attributes x JOIN attributes y ON x.id < y.id))) FROM people p;
+
+-- No plan has a source evaluate the enclosing subquery ahead, for all outer values.
+-- many plans
+SET statement_timeout = '20s';
+SELECT CASE WHEN id > 5 THEN (SELECT max(o.id) FROM other o WHERE o.id < p.id + (SELECT count(*) FROM attributes x JOIN attributes y ON x.id < y.id)) END FROM people p;
+SELECT CASE WHEN id > 5 THEN (SELECT max(o.id) FROM other o WHERE o.id = p.id + (SELECT count(*) FROM attributes x JOIN attributes y ON x.id < y.id)) END FROM people p;
