@@ -33,7 +33,7 @@ record Coercions(SystemCatalog catalog) {
   List<Scalar> unifyCollations(List<Scalar> operands, long collationOid) {
     String collation = catalog.findCollation(collationOid);
     if (collationOid == 0) {
-      return operands;
+      return operands.stream().map(Coercions::makeCollationImplicit).toList();
     }
     return operands.stream()
         .map(operand ->
@@ -41,6 +41,20 @@ record Coercions(SystemCatalog catalog) {
                 ? applyCollation(operand, collation)
                 : operand)
         .toList();
+  }
+
+  /**
+   * Keeps the conflict between implicit collations that leaves an operation without one. The
+   * collation of a field is implicit, whatever value later replaces a variable in {@code operand}.
+   */
+  private static Scalar makeCollationImplicit(Scalar operand) {
+    String collation = operand.type().collation();
+    return collation == null
+        ? operand
+        : new TemplateBuilder("(ROW(")
+            .addOperand(operand)
+            .addText(" COLLATE " + collation + ")).f1")
+            .build(operand.type());
   }
 
   private boolean hasDefaultColumn(Scalar operand) {

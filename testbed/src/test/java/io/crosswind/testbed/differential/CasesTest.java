@@ -75,9 +75,6 @@ class CasesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node compares all pairs of rows where PostgreSQL uses an index",
-      withExceptions = AssertionError.class)
   void joinsOnADisjunctionWithinTheTimeoutUnderEveryPlan() {
     try (Fleet fleet =
         CaseFleet.startFleet(PostgresVersions.SAME, CaseFile.readFiles(_ -> false))) {
@@ -130,7 +127,7 @@ class CasesTest {
 
   private static void compareScript(Fleet fleet, String script) {
     Multiset<String> expected = runPsql(fleet.getReference().getAdminUrl(), script);
-    assertThat(expected).as(script).noneMatch(line -> line.contains("ERROR:  42"));
+    assertThat(expected).as(script).noneMatch(line -> line.matches(".*ERROR:  42(?!P22).*"));
     var choices = new Choices(script.hashCode());
     for (PlanVariant variant : listVariants(script)) {
 
