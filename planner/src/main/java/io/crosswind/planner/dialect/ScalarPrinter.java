@@ -30,6 +30,7 @@ import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.schema.VectorType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -178,6 +179,10 @@ final class ScalarPrinter {
     }
     if (text != null && type.equals(Types.INTEGER) && isShortNumber(text)) {
       return text;
+    }
+    if (text != null && VectorType.of(Types.getElementType(type)) == VectorType.INTERVAL) {
+      // PostgreSQL cannot parse its own output for the smallest time.
+      text = text.replace("-2562047788:00:54.775808", Long.MIN_VALUE + " microseconds");
     }
     String literal = text == null ? "NULL" : SqlText.quoteLiteral(text);
     if (type.equals(Types.UNKNOWN)) {

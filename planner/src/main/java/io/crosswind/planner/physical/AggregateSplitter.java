@@ -108,6 +108,14 @@ final class AggregateSplitter {
     }
     boolean isFloat = type.equals(Types.DOUBLE);
     Scalar sum = mergeSum(call, isFloat ? Scalars.createCast(argument, type) : argument);
+    if (isFloat) {
+      // avg starts from 0, and sum from its first value, which may be -0.
+      sum =
+          new Call(
+              Routine.ofOperator("+", "float8pl", type.name(), type.name()),
+              List.of(sum, new Constant("0", type)),
+              type);
+    }
     Scalar average =
         new Call(
             Routine.ofOperator(

@@ -60,3 +60,12 @@ SELECT max(instant) - timestamp '4714-11-24 BC' FROM node_values;
 SELECT extract(epoch FROM max(instant)) FROM node_values;
 SELECT avg(measurement) FROM node_values;
 SELECT avg(measurement + k.id) FROM node_values v FULL JOIN node_keys k USING (id);
+
+-- The average of negative zeros is positive, unlike their sum.
+SELECT avg(-(0 * id)::float8), sum(-(0 * id)::float8), avg(-(0 * id)::real) FROM orders;
+SELECT branch, avg(-(0 * id)::float8) FROM orders JOIN items USING (id) GROUP BY 1;
+SELECT DISTINCT avg(-(0 * id)::float8) OVER (), avg(-(0 * id)::float8) OVER (ORDER BY id) FROM orders;
+
+-- The smallest time of an interval has an output that is no valid input.
+SELECT id, interval '-9223372036854775808 microseconds' + id * interval '1 second' FROM node_keys;
+SELECT id, ('{"1 day -9223372036854775808 microseconds"}'::interval[])[id] FROM node_keys;
