@@ -19,8 +19,10 @@ import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.VariableAllocator;
+import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,8 +46,10 @@ final class ComputedColumns {
    * @param sql the source's expression over the stored columns of {@code scan}
    * @param canFail whether it may raise an error, and so must not see the rows below a barrier
    * @param isConstantPerGroup whether grouping by its operands determines its value
+   * @param isStrict whether it is NULL for the row of NULLs that an outer join adds
    */
-  record Definition(Scan scan, String sql, boolean canFail, boolean isConstantPerGroup) {}
+  record Definition(
+      Scan scan, String sql, boolean canFail, boolean isConstantPerGroup, boolean isStrict) {}
 
   private ComputedColumns(
       CatalogQuery query, Function<Scalar, Optional<Definition>> definitionFinder) {
@@ -61,6 +65,23 @@ final class ComputedColumns {
     Relation relation = Relations.rewrite(query.relation(), columns::rewriteOperator);
     return new CatalogQuery(
         relation, columns.allocator.getNextId(), query.catalog().withTables(columns.tables));
+  }
+
+  /**
+   * Returns the quoted name of a column of {@code scan}, unless a source maps it to an expression.
+   */
+  static Optional<String> findStoredName(Scalar scalar, Scan scan, Catalog catalog) {
+    if (!(scalar instanceof Variable variable && scan.columns().contains(variable))) {
+      return Optional.empty();
+    }
+    String name = scan.columnNames().get(scan.columns().indexOf(variable));
+    LogicalTable table = requireNonNull(catalog.tables().get(scan.table()));
+    return Stream.concat(
+                table.partitions().stream().map(LogicalTable.Partition::table),
+                table.copies().stream())
+            .anyMatch(stored -> stored.mapping().expressions().containsKey(name))
+        ? Optional.empty()
+        : Optional.of(SqlText.quoteIdentifier(name));
   }
 
   private Relation rewriteOperator(Relation operator) {
@@ -108,6 +129,10 @@ final class ComputedColumns {
         switch (relation) {
           case Filter _, Project _, Sort _, Window _, DistinctOn _ -> 1;
           case Limit _ when !definition.canFail() -> 1;
+          case Join join
+              when definition.isStrict()
+                  && (join.kind() == JoinKind.LEFT || join.kind() == JoinKind.FULL) ->
+              2;
           case Join join when join.kind() != JoinKind.FULL -> join.kind() == JoinKind.INNER ? 2 : 1;
           case Aggregate(_, var keys, var sets, _)
               when definition.isConstantPerGroup() && !keys.isEmpty() && sets.isEmpty() ->

@@ -13,14 +13,11 @@ import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
-import io.crosswind.planner.schema.LogicalTable;
-import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.UserType;
 import io.crosswind.planner.schema.ValueType;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Keeps a node from evaluating a cast that a source defines with a function of its own. */
 public final class SourceCasts {
@@ -68,25 +65,18 @@ public final class SourceCasts {
     if (!(scalar instanceof Scalar.Call(var routine, var arguments, var target)
         && routine.syntax() == Routine.Syntax.CAST
         && arguments.getFirst() instanceof Scalar.Variable operand
-        && scan.columns().contains(operand)
         && hasOutputCast(operand.type(), target, types))) {
       return Optional.empty();
     }
-    String name = scan.columnNames().get(scan.columns().indexOf(operand));
-    LogicalTable table = requireNonNull(catalog.tables().get(scan.table()));
-    if (Stream.concat(
-            table.partitions().stream().map(LogicalTable.Partition::table), table.copies().stream())
-        .anyMatch(stored -> stored.mapping().expressions().containsKey(name))) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        new ComputedColumns.Definition(
-            scan,
-            "CAST(%s AS %s)".formatted(SqlText.quoteIdentifier(name), target.name()),
-            /* canFail= */ true,
-            /* isConstantPerGroup= */ !requireNonNull(types.get(operand.type().name()))
-                .labels()
-                .isEmpty()));
+    boolean isEnum = !requireNonNull(types.get(operand.type().name())).labels().isEmpty();
+    return ComputedColumns.findStoredName(operand, scan, catalog)
+        .map(name ->
+            new ComputedColumns.Definition(
+                scan,
+                "CAST(%s AS %s)".formatted(name, target.name()),
+                /* canFail= */ true,
+                /* isConstantPerGroup= */ isEnum,
+                /* isStrict= */ false));
   }
 
   private static boolean hasOutputCast(

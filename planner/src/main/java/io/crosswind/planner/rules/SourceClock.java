@@ -31,7 +31,8 @@ public final class SourceClock {
             scans.getFirst(),
             "pg_catalog.now()",
             /* canFail= */ false,
-            /* isConstantPerGroup= */ true);
+            /* isConstantPerGroup= */ true,
+            /* isStrict= */ false);
     return ComputedColumns.moveToScans(
         query, scalar -> Optional.of(clock).filter(_ -> isClockCall(scalar)));
   }

@@ -5,6 +5,7 @@ import io.crosswind.planner.request.PlanningRequest;
 import io.crosswind.planner.rules.CatalogQuery;
 import io.crosswind.planner.rules.SourceCasts;
 import io.crosswind.planner.rules.SourceClock;
+import io.crosswind.planner.rules.StorageFunctions;
 
 /** The entry point of planning. */
 public final class QueryPlanner {
@@ -14,7 +15,9 @@ public final class QueryPlanner {
   public static PlanSpace createPlanSpace(PlanningRequest request) {
     var analyzed =
         new CatalogQuery(request.relation(), request.nextVariableId(), request.catalog());
-    CatalogQuery query = SourceClock.replaceClockCalls(SourceCasts.moveToScans(analyzed));
+    CatalogQuery query =
+        SourceClock.replaceClockCalls(
+            StorageFunctions.moveToScans(SourceCasts.moveToScans(analyzed)));
     return new CopySelector(
         new PlanningRequest(
             query.relation(),

@@ -210,6 +210,21 @@ class SourceSemanticsTest {
   }
 
   @Test
+  void storedSizeIsRefusedForAValueThatHasLeftItsTable() {
+    server.executeScript("a", "CREATE TABLE memos AS SELECT repeat('x', 100000) AS body");
+    node.awaitTable("a.memos");
+    expectRows("SELECT pg_column_size(body) < 2000 FROM a.memos", "t");
+    for (String sql :
+        List.of(
+            "SELECT pg_column_size(body) FROM (TABLE a.memos UNION ALL TABLE a.memos) m",
+            "SELECT pg_column_size(coalesce(body, '')) FROM a.memos",
+            "SELECT pg_column_size(m.*) FROM a.memos m",
+            "SELECT pg_column_compression((TABLE a.memos))")) {
+      expectError(sql, "0A000", "need a plain column");
+    }
+  }
+
+  @Test
   void viewWithSystemColumnNamesFollowsItsDefinition() {
     server.executeScript(
         "a",

@@ -28,12 +28,14 @@ coalesce(document, '<?xml version="1.0"?><d/>')[|::text];
 coalesce(documents, '{"<?xml version=\"1.0\"?><d/>"}')[|::_text];
 coalesce(period, '(2026-01-01,)');
 ['{2026-01-01}'::_timestamptz|'{1 day}'::_interval|'{0.987654321}'::_float8|'(0.123456789012345678,1)'::point|'abc'::bytea];
+[pg_column_size(code)|pg_column_size(terms)];
 [label < 'b'|address = 'ann@'|upper(label)];
 [label|address]::text::[bytea|"char"::int];
 
 -- rule TYPE_QUERY
 SELECT id, {SPECIAL_VALUE} AS x, {SPECIAL_VALUE} AS y FROM specials {OPTIONAL_JOIN}[| ORDER BY id];
 SELECT g, count({SPECIAL_COLUMN}), [min|max]([label|address|lsn|code]), count(DISTINCT [label|address|lsn|flags|period]) FROM specials {OPTIONAL_JOIN} GROUP BY 1;
+SELECT id, [length(textcat(x, y))|x < y|coalesce(x, y)] FROM (SELECT id, code COLLATE "C" AS x, label::text COLLATE "POSIX" AS y FROM specials) s {OPTIONAL_JOIN};
 SELECT s.id, count(*) FROM specials s JOIN {A} a ON s.[label|address] [=|<] a.region GROUP BY 1;
 SELECT array_agg(id ORDER BY [label|address|lsn|period], id) FROM specials {OPTIONAL_JOIN};
 SELECT o.id, code, {SPECIAL_COLUMN} AS x FROM {OTHER_IDS} LEFT JOIN specials s ON [s.id = o.id|false] WHERE s.id IS NULL;
@@ -62,7 +64,7 @@ generate_series(signed, signed + '1 day', '1 day', 'UTC');
 -- rule EXTREME_QUERY
 SELECT id, {EXTREME_VALUE} AS x FROM extremes WHERE id = [1|2|3|4|5|6|7|9|12|20];
 SELECT id, {EXTREME_VALUE} AS x FROM (SELECT * FROM extremes WHERE id = [1|2|3|4|5|6|7|9|12|20]) e FULL JOIN (SELECT id FROM numbers WHERE id = 1) n USING (id);
-SELECT [avg|sum|max](measurement) FROM extremes {OPTIONAL_JOIN}[| WHERE measurement < 9];
+SELECT [avg|sum|max]([measurement|measurement|-(0 * id)::float8]) FROM extremes {OPTIONAL_JOIN}[| WHERE measurement < 9];
 SELECT [min|max]([digest|ROW(id, due)|span|instant])::text FROM extremes {OPTIONAL_JOIN};
 SELECT id, [sum(46 / (23 - id))|count(*) FILTER (WHERE 46 / (23 - id) > 4)] OVER (ORDER BY id [ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING|DESC ROWS BETWEEN 1 FOLLOWING AND 3 FOLLOWING]) FROM extremes;
 SELECT k.id, count(*) FROM (SELECT id, timestamp '2024-03-10 02:45' + id * interval '25 minutes' AS planned FROM specials WHERE id < [2|3]) k

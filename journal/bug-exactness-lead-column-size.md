@@ -1,0 +1,16 @@
+# exactness-lead-column-size: `pg_column_size` measured the node's copy
+
+**Found by** an independent test of exactness, as a lead.
+
+**How it showed.** A compressed text of 1,156 bytes had the size 100,004, short values had three bytes too many, and
+`pg_column_compression` was NULL.
+
+**Cause.** These functions ran on the node, on a value that had travelled as text.
+
+**Fix.** The call becomes a column of its argument's scan (`StorageFunctions`). A call that may see a stored value, but cannot move there,
+fails with 0A000. That includes whole rows: `ROW(...)` at the source was tried, but differed from `t.*` above a join,
+and need not treat out-of-line values alike. The size of a computed value may differ by its header's three bytes, as between PostgreSQL's plans.
+
+**Test.** `CasesTest` with `cases/column-storage.sql`; `SourceSemanticsTest.storedSizeIsRefusedForAValueThatHasLeftItsTable`.
+
+**Cost.** The refused calls.
