@@ -1,4 +1,4 @@
-# access-34: a removed node's users file kept locking users out
+# access-34, access-36: a removed node's users file kept locking users out
 
 **Found by** an independent test of the operator's tools.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A query carried the definitions of saved views only.
 
-**Fix.** It carries those of configured views too, each after its inputs. A user who is granted only the view gets 42501 instead, because the grant now covers the new definition, and the old one may show rows that the edit has hidden.
+**Fix.** It carries those of configured views too, each after its inputs. Two gaps followed (bug-operations-63.md).
 
 **Open.** A takeover still uses the current mapping of a logical table, so its rows are those of a query submitted just after the edit. No fix was attempted: nodes keep one catalog, and the old mapping's sources may be gone. `ViewRecoveryTest.takeoverReadsTheTableMappingOfTheSubmission` is expected to fail.
 

@@ -4,11 +4,12 @@ import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.query.ViewDefinition;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A view that a user has created. {@link ViewDefinition} describes {@code inputs}, {@code settings}
- * and {@code enumLabels}.
+ * A view that a user has created. {@link ViewDefinition} describes {@code inputs} and the later
+ * components.
  *
  * @param version the ID of the transaction that last wrote the view, or 0 if 0.2.0 saved it
  * @param inputNames the saved views that {@code sql} names; empty if {@code version} is 0
@@ -21,7 +22,9 @@ public record SavedView(
     List<String> inputNames,
     List<ViewDefinition.Input> inputs,
     @Nullable SessionSettings settings,
-    Map<String, String> enumLabels) {
+    Map<String, String> enumLabels,
+    ViewDefinition.@Nullable Origin origin,
+    Map<String, List<String>> attributeNames) {
   /** The expected version of a view that must not exist. */
   public static final long ABSENT_VERSION = -1;
 
@@ -33,21 +36,43 @@ public record SavedView(
   }
 
   public SavedView(String name, String owner, String sql, long version, List<String> inputNames) {
-    this(name, owner, sql, version, inputNames, List.of(), null, Map.of());
+    this(new ViewDefinition(name, sql), owner, version, inputNames);
+  }
+
+  public SavedView(ViewDefinition definition, String owner, long version, List<String> inputNames) {
+    this(
+        definition.name(),
+        owner,
+        definition.sql(),
+        version,
+        inputNames,
+        definition.inputs(),
+        definition.settings(),
+        definition.enumLabels(),
+        definition.origin(),
+        definition.attributeNames());
   }
 
   public SavedView withVersion(long newVersion) {
-    return new SavedView(name, owner, sql, newVersion, inputNames, inputs, settings, enumLabels);
+    return new SavedView(toDefinition(), owner, newVersion, inputNames);
   }
 
   public ViewDefinition toDefinition() {
-    return new ViewDefinition(name, sql, inputs, settings, enumLabels);
+    return new ViewDefinition(name, sql, inputs, settings, enumLabels, origin, attributeNames);
   }
 
-  /** Counts the text of {@code sql}, {@code inputs} and {@code enumLabels}. */
+  /** Counts the text of the definition. */
   public long countCharacters() {
     return sql.length()
-        + inputs.stream().flatMap(input -> input.columns().stream()).mapToLong(String::length).sum()
+        + (origin == null ? 0 : origin.sql().length())
+        + Stream.concat(
+                inputs.stream()
+                    .flatMap(input ->
+                        Stream.concat(
+                            input.columns().stream(), input.readTypes().values().stream())),
+                attributeNames.values().stream().flatMap(List::stream))
+            .mapToLong(String::length)
+            .sum()
         + enumLabels.entrySet().stream()
             .mapToLong(label -> label.getKey().length() + label.getValue().length())
             .sum();

@@ -36,11 +36,11 @@ public final class EnumLabelBindings {
       SELECT concat(typnamespace::regnamespace, '.', quote_ident(typname)) FROM used JOIN pg_type ON oid = id\
       """;
 
-  private static final String VIEW_TYPES_SQL =
+  static final String VIEW_TYPES_SQL =
       TYPES_SQL.formatted(
           "SELECT refobjid FROM pg_rewrite r JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid"
               + " WHERE ev_class = to_regclass($1) AND refclassid = 'pg_type'::regclass");
-  private static final String COLUMN_TYPES_SQL =
+  static final String COLUMN_TYPES_SQL =
       TYPES_SQL.formatted("SELECT atttypid FROM pg_attribute WHERE attrelid = to_regclass($1)");
 
   private EnumLabelBindings() {}

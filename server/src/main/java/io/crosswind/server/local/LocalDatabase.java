@@ -267,7 +267,7 @@ public final class LocalDatabase implements AutoCloseable {
                     new CancellationToken(),
                     connection ->
                         createViewEditor(connection)
-                            .readDefinition(name, deparsedSql, current.schema.catalog()))));
+                            .readDefinition(name, deparsedSql, null, current.schema.catalog()))));
   }
 
   /** Starts a transaction that has the views of {@code context}. The pool rolls it back. */

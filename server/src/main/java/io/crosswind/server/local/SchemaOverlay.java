@@ -142,6 +142,9 @@ final class SchemaOverlay {
         definitions.put(ViewEditor.qualifyName(view.name()), view);
       }
     }
+    definitions.keySet().stream()
+        .filter(schema.catalog().tables()::containsKey)
+        .forEach(this::hideTable);
     // Configured views record no inputs, but a query's context lists each view after its inputs.
     context
         .views()
@@ -172,6 +175,7 @@ final class SchemaOverlay {
     temporaryTables.forEach((oid, table) -> {
       if (statement.tree().countReferences(oid) > (oid == targetOid ? 1 : 0)) {
         EnumLabelBindings.checkLabels(table, schema.catalog());
+        AttributeBindings.checkAttributes(editor.connection()::executePipeline, table);
         AnalyzedQuery rows = analyzeRows(table, typeOids.size());
         schema
             .views()
@@ -214,6 +218,19 @@ final class SchemaOverlay {
         .map(row -> new ValueType(row.getString(0), type.collation()))
         .findFirst()
         .orElse(type);
+  }
+
+  /** Frees the name of a view that the configuration has since given to a table. */
+  private void hideTable(TableName name) {
+    editor.executeDdl(
+        editor.defaultSettings(),
+        List.of(
+            "ALTER TABLE IF EXISTS %s RENAME TO crosswind_hidden_%d_%d"
+                .formatted(
+                    SqlText.quoteTableName(name),
+                    editor.connection().getProcessId(),
+                    schema.relationNames().size())));
+    schema.relationNames().values().remove(name);
   }
 
   private void createAfterInputs(TableName name, Map<TableName, ViewDefinition> definitions) {

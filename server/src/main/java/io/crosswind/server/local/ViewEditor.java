@@ -22,9 +22,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates and deparses views in the open transaction of {@code connection}.
@@ -36,7 +38,7 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
 
   private static final String COLUMNS_SQL =
       """
-      SELECT attname, format_type(atttypid, atttypmod) || coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation, ''),
+      SELECT attname, format_type(atttypid, atttypmod), coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation, ''),
         EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND indisprimary AND attnum = ANY (indkey))
       FROM pg_attribute WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped ORDER BY attnum\
       """;
@@ -52,9 +54,17 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
       WHERE ev_class = $1::regclass AND c.oid <> ev_class AND relowner = $2::regrole ORDER BY 1, 2\
       """;
 
-  private record InputColumn(String name, String type, boolean isKey) {
+  private static final String READ_TYPES_SQL =
+      """
+      SELECT DISTINCT attname, format_type(atttypid, atttypmod)
+      FROM pg_rewrite r JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid
+        JOIN pg_attribute ON refclassid = 'pg_class'::regclass AND attrelid = refobjid AND attnum = refobjsubid
+      WHERE ev_class = $1::regclass AND attrelid = $2::regclass\
+      """;
+
+  record InputColumn(String name, String type, String collateClause, boolean isKey) {
     String formatDefinition() {
-      return SqlText.quoteIdentifier(name) + " " + type;
+      return SqlText.quoteIdentifier(name) + " " + type + collateClause;
     }
   }
 
@@ -64,7 +74,10 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
 
   /** Returns the settings for parsing {@code view}, under which no temporary table hides a name. */
   SessionSettings getSettings(ViewDefinition view) {
-    SessionSettings settings = Objects.requireNonNullElse(view.settings(), defaultSettings);
+    return appendTemporarySchema(Objects.requireNonNullElse(view.settings(), defaultSettings));
+  }
+
+  static SessionSettings appendTemporarySchema(SessionSettings settings) {
     return new SessionSettings(
         settings.timeZone(),
         settings.dateStyle(),
@@ -109,7 +122,9 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
     List<String> expectedNames = listResolvedNames(sql, settings);
     createOrReplaceView(name, columns, sql, settings);
     String deparsedSql = deparseView(SqlText.quoteTableName(qualifyName(name)));
-    ViewDefinition deparsed = readDefinition(name, deparsedSql, catalog);
+    ViewDefinition deparsed =
+        readDefinition(
+            name, deparsedSql, new ViewDefinition.Origin(sql, columns, settings), catalog);
     connection.execute("SAVEPOINT comparison");
     try {
       if (listResolvedNames(deparsedSql, defaultSettings).equals(expectedNames)) {
@@ -134,18 +149,23 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
             : "SELECT * FROM (%s\n) saved %s".formatted(sql, formatColumnList(columns)),
         deparsed.inputs(),
         settings,
-        deparsed.enumLabels());
+        deparsed.enumLabels(),
+        null,
+        deparsed.attributeNames());
   }
 
   /** Returns the existing view {@code name} with its current inputs and enum labels. */
-  ViewDefinition readDefinition(String name, String deparsedSql, Catalog catalog) {
+  ViewDefinition readDefinition(
+      String name, String deparsedSql, ViewDefinition.@Nullable Origin origin, Catalog catalog) {
+    String quotedName = SqlText.quoteTableName(qualifyName(name));
     return new ViewDefinition(
         name,
         deparsedSql,
         readInputs(name),
         null,
-        EnumLabelBindings.readViewLabels(
-            this, SqlText.quoteTableName(qualifyName(name)), deparsedSql, catalog));
+        EnumLabelBindings.readViewLabels(this, quotedName, deparsedSql, catalog),
+        origin,
+        AttributeBindings.readViewAttributes(connection::executePipeline, quotedName));
   }
 
   /**
@@ -154,6 +174,8 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
    * tables with the recorded columns, those are altered, and PostgreSQL deparses the view again.
    */
   String adaptToInputs(ViewDefinition view) {
+    AttributeBindings.checkAttributes(connection::executePipeline, view);
+    String typedSql = new ViewRetyper(this, view).deparseForCurrentTypes();
     List<String> statements = new ArrayList<>();
     List<String> alterations = new ArrayList<>();
     List<ViewDefinition.Input> changedInputs = new ArrayList<>();
@@ -169,25 +191,22 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
             "the columns of %s have changed; replace the view".formatted(table));
       }
       List<String> recordedNames = new ArrayList<>(input.columns());
-      if (!mayHaveAliasList(view.sql())) {
+      if (!mayHaveAliasList(typedSql)) {
         recordedNames.sort(Comparator.comparingInt(listNames(columns)::indexOf));
       }
-      statements.add(
-          "ALTER TABLE %s RENAME TO crosswind_input_%d_%d"
-              .formatted(table, connection.getProcessId(), statements.size()));
-      statements.add(formatRecordedTable(table, recordedNames, columns));
+      statements.addAll(formatReplacement(table, statements.size(), recordedNames, columns));
       changedInputs.add(input);
       alterations.addAll(formatAlterations(table, recordedNames, columns));
     }
     if (statements.isEmpty()) {
-      return view.sql();
+      return typedSql;
     }
-    statements.add("CREATE TEMPORARY VIEW crosswind_adapted AS " + view.sql());
+    statements.add("CREATE TEMPORARY VIEW crosswind_adapted AS " + typedSql);
 
     connection.execute("SAVEPOINT adaptation");
     executeDdl(defaultSettings, statements);
     String sql;
-    if (hasWholeRowOfJoin(view.sql())) {
+    if (hasWholeRowOfJoin(typedSql)) {
       sql = deparseWithRecordedColumns(changedInputs);
     } else {
       executeDdl(defaultSettings, alterations);
@@ -231,8 +250,20 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
             INPUTS_SQL, SqlText.quoteTableName(qualifyName(name)), LocalServer.SCHEMA_ROLE)
         .stream()
         .map(row -> new TableName(row.getString(0), row.getString(1)))
-        .map(input -> new ViewDefinition.Input(input, listNames(readColumns(input))))
+        .map(input ->
+            new ViewDefinition.Input(
+                input, listNames(readColumns(input)), readColumnTypes(name, input)))
         .toList();
+  }
+
+  private Map<String, String> readColumnTypes(String viewName, TableName input) {
+    Map<String, String> types = new TreeMap<>();
+    queryCatalog(
+            READ_TYPES_SQL,
+            SqlText.quoteTableName(qualifyName(viewName)),
+            SqlText.quoteTableName(input))
+        .forEach(row -> types.put(row.getString(0), row.getString(1)));
+    return types;
   }
 
   List<CommandResult.Row> queryCatalog(String sql, String... parameters) {
@@ -245,6 +276,15 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
         .getRows();
   }
 
+  /** Returns the statements that replace {@code table} with one that has {@code recordedNames}. */
+  List<String> formatReplacement(
+      String table, int index, List<String> recordedNames, List<InputColumn> columns) {
+    return List.of(
+        "ALTER TABLE %s RENAME TO crosswind_input_%d_%d"
+            .formatted(table, connection.getProcessId(), index),
+        formatRecordedTable(table, recordedNames, columns));
+  }
+
   private static String formatRecordedTable(
       String table, List<String> recordedNames, List<InputColumn> columns) {
     Map<String, InputColumn> columnsByName = Maps.uniqueIndex(columns, InputColumn::name);
@@ -252,7 +292,7 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
     recordedNames.forEach(name ->
         elements.add(
             columnsByName
-                .getOrDefault(name, new InputColumn(name, "text", false))
+                .getOrDefault(name, new InputColumn(name, "text", "", false))
                 .formatDefinition()));
     List<String> key = listNames(columns.stream().filter(InputColumn::isKey).toList());
     if (!key.isEmpty() && recordedNames.containsAll(key)) {
@@ -319,21 +359,23 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
     return hasJoinRow;
   }
 
-  private List<String> listResolvedNames(String sql, SessionSettings settings) {
+  List<String> listResolvedNames(String sql, SessionSettings settings) {
     return QueryTree.analyzeStatement(
             connection, sql, List.of(), LocalSettings.toParameters(settings))
         .listResolvedNames();
   }
 
-  private String deparseView(String quotedName) {
+  String deparseView(String quotedName) {
     return queryCatalog("SELECT btrim(pg_get_viewdef($1::text::regclass), ' ;')", quotedName)
         .getFirst()
         .getString(0);
   }
 
-  private List<InputColumn> readColumns(TableName relation) {
+  List<InputColumn> readColumns(TableName relation) {
     return queryCatalog(COLUMNS_SQL, SqlText.quoteTableName(relation)).stream()
-        .map(row -> new InputColumn(row.getString(0), row.getString(1), row.getBoolean(2)))
+        .map(row ->
+            new InputColumn(
+                row.getString(0), row.getString(1), row.getString(2), row.getBoolean(3)))
         .toList();
   }
 

@@ -33,14 +33,16 @@ public record QueryContext(
 
   /**
    * A temporary table. Each of {@code types} includes its COLLATE clause. {@code enumLabels} has,
-   * by ID, the labels that its enums had when it was last defined.
+   * by ID, the labels that its enums had when it was last defined, and {@code attributeNames} the
+   * attributes of its composite types.
    */
   public record TableDefinition(
       String name,
       List<String> columns,
       List<String> types,
       List<String> primaryKey,
-      Map<String, String> enumLabels) {
+      Map<String, String> enumLabels,
+      Map<String, List<String>> attributeNames) {
     /**
      * Returns a query for rows that are passed as one text array parameter for each of {@code
      * types}.

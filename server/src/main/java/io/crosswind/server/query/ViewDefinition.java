@@ -13,17 +13,24 @@ import org.jspecify.annotations.Nullable;
  *     and for one that 0.2.0 saved
  * @param settings the settings under which {@code sql} must be parsed; null for the defaults
  * @param enumLabels by ID, the enum labels that {@code sql} named when it was saved
+ * @param origin the client's text, if {@code sql} is deparsed and 0.2.0 did not save it
+ * @param attributeNames by composite type, its attributes when {@code sql} was saved
  */
 public record ViewDefinition(
     String name,
     String sql,
     List<Input> inputs,
     @Nullable SessionSettings settings,
-    Map<String, String> enumLabels) {
-  /** A relation and the names of its columns, in their order. */
-  public record Input(TableName name, List<String> columns) {}
+    Map<String, String> enumLabels,
+    @Nullable Origin origin,
+    Map<String, List<String>> attributeNames) {
+  /** A relation, the names of its columns in their order, and the types of those that are read. */
+  public record Input(TableName name, List<String> columns, Map<String, String> readTypes) {}
+
+  /** A client's query, the column list of its CREATE VIEW, and its session's settings. */
+  public record Origin(String sql, List<String> columns, SessionSettings settings) {}
 
   public ViewDefinition(String name, String sql) {
-    this(name, sql, List.of(), null, Map.of());
+    this(name, sql, List.of(), null, Map.of(), null, Map.of());
   }
 }

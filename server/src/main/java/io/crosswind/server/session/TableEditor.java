@@ -9,6 +9,7 @@ import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.local.AttributeBindings;
 import io.crosswind.server.local.EnumLabelBindings;
 import io.crosswind.server.local.LocalSettings;
 import io.crosswind.server.local.PipelineExecutor;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +118,7 @@ record TableEditor(
         parameters.getTimeoutMillis(),
         cancellation,
         pipeline -> {
+          AttributeBindings.checkAttributes(pipeline, table.schema().definition());
           List<String> commandTags = executeClientCommands(commands, executions, pipeline);
           TemporaryTable changed =
               readTable(
@@ -144,7 +147,7 @@ record TableEditor(
     List<Command> commands = new ArrayList<>(List.of(createDefinitionSettings()));
 
     otherTables.listDefinitions().forEach(definition -> commands.add(Command.of(definition)));
-    commands.addAll(loadTable(table));
+    commands.addAll(loadTable(table, TableEditor::formatValidatedConstraint));
     Catalog catalog = evaluator.getCatalog();
     TemporaryTable changed =
         evaluator.runAndRollBack(
@@ -153,6 +156,7 @@ record TableEditor(
             parameters.getTimeoutMillis(),
             cancellation,
             pipeline -> {
+              AttributeBindings.checkAttributes(pipeline, table.schema().definition());
               executeClientCommands(commands, List.of(Command.of(sql)), pipeline);
               return readTable(
                   TemporaryTableSchema.readSchema(newName, pipeline, catalog),
@@ -206,8 +210,20 @@ record TableEditor(
         .toList();
   }
 
-  /** Returns the commands that restore {@code table}, and then apply the session's settings. */
+  /** Adds a CHECK constraint as valid if the rows pass it, since a rewrite verifies only those. */
+  private static String formatValidatedConstraint(String sql) {
+    return "DO "
+        + SqlText.quoteLiteral(
+            "BEGIN EXECUTE %1$s; EXCEPTION WHEN check_violation OR data_exception THEN EXECUTE %1$s || ' NOT VALID'; END"
+                .formatted(SqlText.quoteLiteral(sql)));
+  }
+
   private List<Command> loadTable(TemporaryTable table) {
+    return loadTable(table, sql -> sql + " NOT VALID");
+  }
+
+  /** Returns the commands that restore {@code table}, and then apply the session's settings. */
+  private List<Command> loadTable(TemporaryTable table, UnaryOperator<String> checkFormatter) {
     TemporaryTableSchema schema = table.schema();
     EnumLabelBindings.checkLabels(schema.definition(), evaluator.getCatalog());
     List<Command> commands = new ArrayList<>(List.of(createDefinitionSettings()));
@@ -236,7 +252,7 @@ record TableEditor(
             commands.add(
                 Command.of(
                     table.rows().byteCount() > 0 && CHECK_CONSTRAINT.matcher(sql).lookingAt()
-                        ? sql + " NOT VALID"
+                        ? checkFormatter.apply(sql)
                         : sql)));
     table.sequenceStatements().forEach(sql -> commands.add(Command.of(sql)));
     SessionSettings settings = parameters.toSettings();

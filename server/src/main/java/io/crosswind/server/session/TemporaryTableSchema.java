@@ -6,6 +6,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.local.AttributeBindings;
 import io.crosswind.server.local.EnumLabelBindings;
 import io.crosswind.server.local.LocalSettings;
 import io.crosswind.server.local.PipelineExecutor;
@@ -84,7 +85,7 @@ record TemporaryTableSchema(
 
   static TemporaryTableSchema createUndefined(String name) {
     return new TemporaryTableSchema(
-        new QueryContext.TableDefinition(name, List.of(), List.of(), List.of(), Map.of()),
+        new QueryContext.TableDefinition(name, List.of(), List.of(), List.of(), Map.of(), Map.of()),
         List.of(),
         List.of(),
         List.of(),
@@ -130,7 +131,8 @@ record TemporaryTableSchema(
             listValues(columns, 0),
             listValues(columns, 1),
             listFlaggedColumns(columns, 4),
-            EnumLabelBindings.readTableLabels(pipeline, table, catalog)),
+            EnumLabelBindings.readTableLabels(pipeline, table, catalog),
+            AttributeBindings.readTableAttributes(pipeline, table)),
         listValues(columns, 6).stream().map(ValueType::of).toList(),
         creationStatements,
         listValues(results.get(2).getRows(), 0),
@@ -154,7 +156,8 @@ record TemporaryTableSchema(
             definition.columns(),
             definition.types(),
             definition.primaryKey(),
-            labels),
+            labels,
+            definition.attributeNames()),
         columnTypes,
         creationStatements,
         constraintStatements,

@@ -48,6 +48,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ViewCatalog {
   static final String SCHEMA = "public";
+  private static final String BARRIER_PREFIX = "SELECT * FROM (";
+  private static final String BARRIER_SUFFIX = ") barrier OFFSET 0";
 
   /** The system relations and functions that show which views exist. */
   private static final Pattern VIEW_LISTING =
@@ -249,8 +251,13 @@ public final class ViewCatalog {
   }
 
   boolean isBarrierView(NamedRelation relation) {
-    String sql = relation.viewSql();
-    return sql != null && sql.equals(barriers.definitions().get(relation.name().name()));
+    ViewDefinition view = relation.view();
+    // A running query keeps the text of its submission. A saved view has inputs or deparsed text.
+    return view != null
+        && barriers.definitions().containsKey(view.name())
+        && view.inputs().isEmpty()
+        && view.sql().startsWith(BARRIER_PREFIX)
+        && view.sql().endsWith(BARRIER_SUFFIX);
   }
 
   private Optional<TableName> findDeniedTable(User user, NamedRelation relation) {
@@ -277,8 +284,7 @@ public final class ViewCatalog {
 
   private static Optional<String> formatBarrier(String sql) {
     try {
-      return Optional.of(
-          "SELECT * FROM (%s) barrier OFFSET 0".formatted(StatementParser.parseQuery(sql).sql()));
+      return Optional.of(BARRIER_PREFIX + StatementParser.parseQuery(sql).sql() + BARRIER_SUFFIX);
     } catch (QueryException _) {
       return Optional.empty(); // A grant on the view then gives no access.
     }

@@ -50,14 +50,7 @@ final class ViewMigration {
             .ifPresent(definition -> {
               var migrated =
                   new SavedView(
-                      view.name(),
-                      view.owner(),
-                      view.sql(),
-                      0,
-                      savedViewSelector.apply(definition.inputs()),
-                      definition.inputs(),
-                      null,
-                      definition.enumLabels());
+                      definition, view.owner(), 0, savedViewSelector.apply(definition.inputs()));
               migratedViews.put(view, migrated);
               unsavedViews.add(migrated);
             });

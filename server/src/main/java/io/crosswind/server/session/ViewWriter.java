@@ -130,15 +130,7 @@ record ViewWriter(
       changed = changed.withExpectedView(input, current.get(input));
     }
     return changed.withSavedView(
-        new SavedView(
-            name,
-            owner,
-            definition.sql(),
-            SavedView.ABSENT_VERSION,
-            inputNames,
-            definition.inputs(),
-            definition.settings(),
-            definition.enumLabels()));
+        new SavedView(definition, owner, SavedView.ABSENT_VERSION, inputNames));
   }
 
   private PendingViews dropViews(

@@ -180,7 +180,7 @@ final class WriteParser {
     List<SqlToken> sourceTokens = SqlLexer.tokenizeSql(source);
     int conflictIndex = findConflictClause(sourceTokens);
     List<SqlToken> conflictTokens = sourceTokens.subList(conflictIndex, sourceTokens.size());
-    checkAbsent(sourceTokens, Set.of("returning"));
+    checkAbsent(listClauseTokens(sourceTokens), Set.of("returning"));
     checkAbsent(conflictTokens, QUERY_KEYWORDS);
     checkAbsent(columns == null ? List.of() : SqlLexer.tokenizeSql(columns.sql()), QUERY_KEYWORDS);
     checkFunctions();
@@ -345,7 +345,7 @@ final class WriteParser {
     if (command.equals("UPDATE") || command.equals("DELETE")) {
       checkAbsent(listClauseTokens(remainingTokens), Set.of("from", "using"));
     }
-    checkAbsent(remainingTokens, Set.of("returning"));
+    checkAbsent(listClauseTokens(remainingTokens), Set.of("returning"));
     return new Statement.ChangeTable(command, table, text);
   }
 

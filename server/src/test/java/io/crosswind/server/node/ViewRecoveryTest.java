@@ -6,12 +6,15 @@ import io.crosswind.server.http.ApiClient;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks saved views while nodes stop and start. */
@@ -19,13 +22,15 @@ class ViewRecoveryTest {
   private enum Relation {
     SAVED_VIEW,
     CONFIGURED_VIEW,
+    GRANTED_VIEW,
+    VIEW_THAT_BECOMES_A_TABLE,
     TABLE
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void takeoverReadsTheDefinitionOfTheSubmission(boolean isConfigured) throws Exception {
-    checkTakeoverOfRedefinedRelation(isConfigured ? Relation.CONFIGURED_VIEW : Relation.SAVED_VIEW);
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "TABLE")
+  void takeoverReadsTheDefinitionOfTheSubmission(Relation relation) throws Exception {
+    checkTakeoverOfRedefinedRelation(relation);
   }
 
   @Test
@@ -35,9 +40,12 @@ class ViewRecoveryTest {
   }
 
   private static void checkTakeoverOfRedefinedRelation(Relation relation) throws Exception {
-    try (TestCluster cluster = TestCluster.startUnshared(3);
-        var coordinator = new ApiClient(cluster, 2, "root", "");
-        var survivor = new ApiClient(cluster, 0, "root", "");
+    try (TestCluster cluster =
+            relation == Relation.GRANTED_VIEW
+                ? startClusterWithViewGrant()
+                : TestCluster.startUnshared(3);
+        var coordinator = new ApiClient(cluster, 2, "reader", TestCluster.PASSWORD);
+        var survivor = new ApiClient(cluster, 0, "reader", TestCluster.PASSWORD);
         Connection connection = cluster.connect(0, "root");
         var statement = connection.createStatement();
         PostgresConnection gate = cluster.getSource().openConnection("sales")) {
@@ -53,7 +61,8 @@ class ViewRecoveryTest {
           """);
       switch (relation) {
         case SAVED_VIEW -> statement.execute("CREATE VIEW report AS SELECT n FROM sales.gated");
-        case CONFIGURED_VIEW -> configureReport(cluster, "views", "sql: SELECT n FROM sales.gated");
+        case CONFIGURED_VIEW, GRANTED_VIEW, VIEW_THAT_BECOMES_A_TABLE ->
+            configureReport(cluster, "views", "sql: SELECT n FROM sales.gated");
         case TABLE -> configureReport(cluster, "tables", "source: sales, table: gated");
       }
       TestPostgres.waitUntil(() -> coordinator.getPath("/v1/tables").body().contains("report"));
@@ -64,8 +73,10 @@ class ViewRecoveryTest {
         case SAVED_VIEW ->
             statement.execute(
                 "CREATE OR REPLACE VIEW report AS SELECT 2 * n AS n FROM sales.gated");
-        case CONFIGURED_VIEW -> configureReport(cluster, "views", "sql: SELECT 20 AS n");
-        case TABLE -> configureReport(cluster, "tables", "source: sales, table: replacement");
+        case CONFIGURED_VIEW, GRANTED_VIEW ->
+            configureReport(cluster, "views", "sql: SELECT 20 AS n");
+        case TABLE, VIEW_THAT_BECOMES_A_TABLE ->
+            configureReport(cluster, "tables", "source: sales, table: replacement");
       }
       if (relation != Relation.SAVED_VIEW) {
         TestPostgres.waitUntil(
@@ -121,6 +132,22 @@ class ViewRecoveryTest {
       cluster.waitUntilReady(0);
       assertThat(describeOutcome(cluster, "TABLE kept")).isEqualTo("[7]");
     }
+  }
+
+  private static TestCluster startClusterWithViewGrant() throws IOException {
+    TestCluster cluster = TestCluster.startUnshared(3);
+    Path usersFile = cluster.getDirectory().resolve("users.yaml");
+    OutdatedUsersFileTest.writeUser(usersFile, "root", TestCluster.PASSWORD, "*");
+    OutdatedUsersFileTest.writeUser(usersFile, "reader", TestCluster.PASSWORD, "report");
+    Files.writeString(
+        cluster.getDirectory().resolve("crosswind.yaml"),
+        "security: {users_file: users.yaml}\n",
+        StandardOpenOption.APPEND);
+    for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+      cluster.restartNode(nodeIndex, text -> text);
+      cluster.waitUntilReady(nodeIndex);
+    }
+    return cluster;
   }
 
   private static void configureReport(TestCluster cluster, String section, String keys)

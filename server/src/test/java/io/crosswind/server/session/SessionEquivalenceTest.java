@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
@@ -248,6 +249,111 @@ class SessionEquivalenceTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(coalesce(quantity, fallback)) FROM crm.measures",
+        "SELECT count(*) FROM crm.measures WHERE greatest(quantity + 1, fallback) = 2.4",
+        "SELECT price::numeric(10, 2), quantity::int, code::varchar(3) FROM crm.measures",
+        "SELECT x::int FROM crm.measures m (x)",
+        "SELECT CASE WHEN true THEN quantity ELSE fallback END FROM all_measures",
+        "SELECT count(*) FROM crm.measures WHERE day = '2026-01-01 10:00' AND code ~ '\\w'"
+      })
+  void viewMeansItsOwnTextAfterColumnsAreWidened(String sql) throws SQLException {
+    executeAtSource(
+        """
+        DROP TABLE IF EXISTS measures;
+        CREATE TABLE measures (quantity int, fallback bigint, price numeric(10, 2), code varchar(3), day date)
+        """);
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(node, "DROP VIEW IF EXISTS measured; DROP VIEW IF EXISTS all_measures");
+      describeOutcome(node, "TABLE crm.measures");
+      assertThat(
+              describeOutcome(
+                  node,
+                  "CREATE VIEW all_measures AS TABLE crm.measures; CREATE VIEW measured AS " + sql))
+          .doesNotStartWith("ERROR");
+
+      executeAtSource(
+          """
+          ALTER TABLE measures ALTER quantity TYPE numeric(8, 2), ALTER price TYPE numeric(12, 4),
+            ALTER code TYPE varchar(9), ALTER day TYPE timestamp, ADD note text;
+          INSERT INTO measures VALUES (1.4, 0, 0.4999, 'abcdef', '2026-01-01 10:00', 'added')
+          """);
+
+      // The first query after the migration may fail with 40001.
+      describeOutcome(node, "TABLE crm.measures");
+      assertThat(describeOutcome(node, "TABLE measured"))
+          .isEqualTo(describeOutcome(node, sql))
+          .doesNotStartWith("ERROR");
+      assertThat(describeOutcome(node, "TABLE all_measures"))
+          .isEqualTo("[1.40|0|0.4999|abcdef|2026-01-01 10:00:00]");
+    }
+  }
+
+  @Test
+  void viewWithRelativeTimeFailsOnlyIfAColumnThatItReadsIsWidened() throws SQLException {
+    executeAtSource("CREATE TABLE timed AS SELECT 1 AS id, 2 AS other");
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(
+          node, "CREATE VIEW fixed_time AS SELECT id, timestamptz 'now' FROM crm.timed");
+      String rows = describeOutcome(node, "TABLE fixed_time");
+
+      executeAtSource("ALTER TABLE timed ALTER other TYPE bigint");
+      assertThat(describeOutcome(node, "TABLE fixed_time")).isEqualTo(rows).startsWith("[1|");
+
+      executeAtSource("ALTER TABLE timed ALTER id TYPE bigint");
+      assertThat(describeOutcome(node, "TABLE fixed_time")).contains("replace the view");
+    }
+  }
+
+  @Test
+  void neverShiftsTheFieldsOfAStoredCompositeValue() throws SQLException {
+    executeAtSource(
+        """
+        CREATE TYPE charge AS (gross int, fee int);
+        CREATE TABLE bills AS SELECT (100, 3)::charge, ARRAY[(100, 3)::charge] AS charges;
+        CREATE TABLE points AS SELECT 1 AS a, 2 AS b
+        """);
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(node, "CREATE TEMP TABLE copied AS SELECT charges FROM crm.bills");
+      describeOutcome(node, "CREATE TEMP TABLE whole_rows AS SELECT p FROM crm.points p");
+      describeOutcome(
+          node, "CREATE VIEW constant_fee AS SELECT ('(7,8)'::charge).fee FROM crm.bills");
+      describeOutcome(node, "CREATE VIEW stored_fee AS SELECT (charges[1]).fee FROM crm.bills");
+      assertThat(describeOutcome(node, "TABLE constant_fee")).isEqualTo("[8]");
+
+      executeAtSource(
+          "ALTER TYPE charge DROP ATTRIBUTE gross, ADD ATTRIBUTE tax int; ALTER TABLE points DROP a, ADD c int");
+
+      assertThat(describeOutcome(node, "TABLE stored_fee")).isEqualTo("[3]");
+      assertThat(describeOutcome(node, "SELECT c FROM crm.points")).doesNotStartWith("ERROR");
+      assertThat(
+              List.of(
+                  "SELECT (charges[1]).fee FROM copied",
+                  "DELETE FROM copied WHERE (charges[1]).fee = 3",
+                  "ALTER TABLE copied ADD note text",
+                  "SELECT (p).b FROM whole_rows"))
+          .allSatisfy(sql -> assertThat(describeOutcome(node, sql)).startsWith("ERROR 55000"));
+      assertThat(describeOutcome(node, "TABLE constant_fee")).contains("replace the view");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t SELECT json_value('1', '$' RETURNING int)",
+        "UPDATE t SET a = json_value('1', '$' RETURNING int)"
+      })
+  void acceptsTheReturningClauseOfAJsonFunctionInAWrite(String sql) throws SQLException {
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(node, "CREATE TEMP TABLE t (a int)");
+
+      // Before version 17, PostgreSQL has no such function.
+      assertThat(describeOutcome(node, sql)).matches("(?s)count [01]|ERROR 42601 .*");
+    }
+  }
+
   @Test
   void omitsGeneratedColumnsFromCopyOfTable() throws Exception {
     String definition =
@@ -355,6 +461,23 @@ class SessionEquivalenceTest {
           "ALTER TYPE grade RENAME VALUE 'new' TO 'used'; ALTER TYPE grade ADD VALUE 'new'");
 
       assertThat(describeOutcome(node, "SELECT count(*) FROM copied JOIN crm.items USING (grade)"))
+          .isEqualTo("[1]");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the temporary table is unavailable until it is created again",
+      withExceptions = AssertionError.class)
+  void temporaryTableFollowsAddedAttribute() throws SQLException {
+    executeAtSource(
+        "CREATE TYPE extent AS (x int); CREATE TABLE boxes AS SELECT ROW(1)::extent AS size");
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(node, "CREATE TEMP TABLE copied AS TABLE crm.boxes");
+
+      executeAtSource("ALTER TYPE extent ADD ATTRIBUTE y int");
+
+      assertThat(describeOutcome(node, "SELECT count(*) FROM copied JOIN crm.boxes USING (size)"))
           .isEqualTo("[1]");
     }
   }

@@ -1,6 +1,7 @@
 package io.crosswind.server.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.crosswind.planner.algebra.Types;
@@ -8,6 +9,7 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.UserType;
 import io.crosswind.server.cluster.SavedView;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -86,9 +89,48 @@ class ViewMigrationTest {
       assertThat(commit).isDone();
       SavedView saved = commit.join().savedViews().getFirst();
       assertThat(commit.join().expectedVersions()).isEqualTo(Map.of("old", 0L));
-      assertThat(saved.inputs()).containsExactly(new ViewDefinition.Input(TABLE, List.of("id")));
+      assertThat(saved.inputs())
+          .containsExactly(new ViewDefinition.Input(TABLE, List.of("id"), Map.of("id", "bigint")));
       assertThat(saved.enumLabels()).isEqualTo(Map.of("crm.1", "new"));
       assertThat(ViewCatalog.listInputNames(saved)).doesNotContain("x");
+    }
+  }
+
+  @Test
+  void viewOfEarlierReleaseKeepsNoCastThatMayRoundAWidenedColumn(@TempDir Path directory) {
+    var inputs = List.of(new ViewDefinition.Input(TABLE, List.of("id"), Map.of("id", "integer")));
+    var table =
+        new LogicalTable(
+            TABLE, List.of(new Column("id", Types.NUMERIC, false)), List.of(), null, List.of());
+    var settings = new SessionSettings("UTC", "ISO, MDY", "postgres", 1, "hex", "public");
+    try (var database =
+        LocalDatabase.start(
+            new LocalDatabase.Options(directory.resolve("postgres"), null, 1, 1 << 20, "UTC"))) {
+      database.installCatalog(
+          new Catalog(
+              1,
+              new DatabaseLocale("C", "C", null),
+              Map.of(TABLE, table),
+              Map.of(),
+              List.of(),
+              List.of(),
+              Map.of()),
+          Stream.of("bigint", "numeric")
+              .map(type ->
+                  new ViewDefinition(
+                      type + "_ids",
+                      "SELECT COALESCE((t.id)::%s, '0'::%1$s) FROM public.t".formatted(type),
+                      inputs,
+                      null,
+                      Map.of(),
+                      null,
+                      Map.of()))
+              .toList());
+
+      assertThat(database.analyzeQuery("TABLE numeric_ids", List.of(), settings, "").columns())
+          .hasSize(1);
+      assertThatThrownBy(() -> database.analyzeQuery("TABLE bigint_ids", List.of(), settings, ""))
+          .hasMessageContaining("unavailable");
     }
   }
 }

@@ -421,3 +421,11 @@ CREATE TEMP TABLE tiers AS SELECT tier FROM customers WHERE id = 3
 SET search_path = pg_catalog
 INSERT INTO tiers VALUES ('silver')
 SELECT * FROM tiers ORDER BY 1
+
+-- A column's new type and values must pass its CHECK constraints.
+CREATE TEMP TABLE checked (v int CHECK (v < 100), w int)
+INSERT INTO checked VALUES (5, 5)
+ALTER TABLE checked ADD CHECK (w > 100) NOT VALID
+ALTER TABLE checked ALTER v TYPE bigint USING v * 100 -- 23514
+ALTER TABLE checked ALTER v TYPE bigint USING v * 10, ALTER w TYPE bigint USING w * 2
+TABLE checked
