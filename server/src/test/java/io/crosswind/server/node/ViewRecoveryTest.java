@@ -19,7 +19,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks saved views while nodes stop and start. */
 class ViewRecoveryTest {
-  private enum Relation {
+  enum Relation {
     SAVED_VIEW,
     CONFIGURED_VIEW,
     GRANTED_VIEW,
