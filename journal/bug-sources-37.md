@@ -11,3 +11,7 @@
 **Test.** `StandbyTest.restartedStandbyOfAnIdlePrimaryIsRead`, which failed without the fix. `restartedStandbyOfAnIdlePrimaryIsReadByAnUnprivilegedRole` shows what remains.
 
 **Cost.** None.
+
+**Second attempt.** A restarted and a diverged standby ran side by side under PostgreSQL 15 and 18. A role with only `pg_read_all_data` read
+the server-wide statistics views, the control file and the log positions twice, 12 s apart. Both had a receiver with a constant process ID, hidden details, and the same received
+and replayed positions. No value showed which one streams, so no safe fix is known.

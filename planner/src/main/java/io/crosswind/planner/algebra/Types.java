@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Properties of types, by name. */
 public final class Types {
@@ -139,6 +140,14 @@ public final class Types {
   public static boolean dependsOnEncoding(ValueType type) {
     return Set.of("tsvector", "jsonb").contains(getElementType(type).name())
         || getBaseName(type).equals("bpchar[]");
+  }
+
+  public static boolean mayHoldText(ValueType type) {
+    ValueType element = getElementType(type);
+    return isString(element)
+        || isUserDefined(element)
+        || Stream.of("json", "record", "tsvector", "tsquery", "xml", "unknown")
+            .anyMatch(element.name()::startsWith);
   }
 
   /** Returns whether the type has an equality but no order. */

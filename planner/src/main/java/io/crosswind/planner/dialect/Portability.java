@@ -53,7 +53,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Collects what a PostgreSQL source needs in order to give the private PostgreSQL's result. */
 final class Portability {
@@ -125,7 +124,10 @@ final class Portability {
           addOrder(call.order());
           if (call.isDistinct()) {
             boolean isSorted = !call.routine().name().equals("count");
-            call.arguments().forEach(argument -> addComparison(argument.type(), isSorted));
+            for (Scalar argument : call.arguments()) {
+              addEquality(argument.type());
+              addComparison(argument.type(), isSorted);
+            }
           }
         }
       }
@@ -178,7 +180,7 @@ final class Portability {
     if (!Types.isTransportable(type)) {
       requirements.add(Feature.PRIVATE_SERVER);
     }
-    if (mayHoldText(type)) {
+    if (Types.mayHoldText(type)) {
       requirements.add(Feature.UTF8);
     }
     return requirements;
@@ -198,10 +200,14 @@ final class Portability {
       case Parameter _ -> requirements.add(Feature.PRIVATE_SERVER);
       case InputArray array -> addParameter(array.type());
       case ArrayConstructor array -> addTypeName(array.type());
-      case Comparison(var comparator, var left, var right) ->
-          addOperands(comparator, left.type(), right.type());
-      case ArrayComparison(var comparator, var _, var left, var array) ->
-          addOperands(comparator, left.type(), Types.getElementType(array.type()));
+      case Comparison(var comparator, var left, var right) -> {
+        addOperands(comparator, left.type(), right.type());
+        addTextEquality(left, right);
+      }
+      case ArrayComparison(var comparator, var _, var left, var array) -> {
+        addOperands(comparator, left.type(), Types.getElementType(array.type()));
+        addTextEquality(left, array);
+      }
       case Call call -> addRoutine(call.routine(), call.arguments(), call.type());
       case Template template -> addTemplate(template);
       case Subquery subquery -> addSubtree(subquery.relation());
@@ -261,6 +267,22 @@ final class Portability {
 
   private void addEquality(ValueType type) {
     addComparison(type, false);
+    if (Types.mayHoldText(type)) {
+      requirements.add(Feature.UNAMBIGUOUS_ENCODING);
+    }
+  }
+
+  /** A constant requires UTF-8 unless it is ASCII, which has one form in every encoding. */
+  private void addTextEquality(Scalar left, Scalar right) {
+    if (Types.mayHoldText(left.type()) && !isLiteral(left) && !isLiteral(right)) {
+      requirements.add(Feature.UNAMBIGUOUS_ENCODING);
+    }
+  }
+
+  private static boolean isLiteral(Scalar scalar) {
+    return scalar instanceof Constant
+        || (scalar instanceof ArrayConstructor
+            && Scalars.listOperands(scalar).stream().allMatch(Portability::isLiteral));
   }
 
   /** Equality compares bytes, unless the collation or the type is user-defined. */
@@ -276,7 +298,7 @@ final class Portability {
     }
     boolean isCustom =
         Types.isUserDefined(type) || (collation != null && !collation.startsWith("pg_catalog."));
-    if (mayHoldText(type) && (isOrder || isCustom)) {
+    if (Types.mayHoldText(type) && (isOrder || isCustom)) {
       requirements.add(new Collation(collation));
       if (collation == null && isOrder) {
         defaultCollatedTypes.add(type);
@@ -324,7 +346,7 @@ final class Portability {
       boolean needsLocale = !LOCALE_INDEPENDENT_FUNCTIONS.contains(name);
       boolean hasOtherCollation = types.stream().anyMatch(type -> type.collation() != null);
       for (ValueType type : types) {
-        if (mayHoldText(type)) {
+        if (Types.mayHoldText(type)) {
           requirements.add(Feature.UTF8);
           addComparison(type, needsLocale && (type.collation() != null || !hasOtherCollation));
         }
@@ -408,11 +430,13 @@ final class Portability {
         || target.name().startsWith("time ")) {
       addSessionZone();
     }
-    if (mayHoldText(source) && Set.of("bytea", "\"char\"").contains(targetElement.name())) {
+    if (Types.mayHoldText(source) && Set.of("bytea", "\"char\"").contains(targetElement.name())) {
       requirements.add(Feature.UTF8);
     }
     // A length limit counts characters. The cast of char(n) to text only trims spaces.
-    if (mayHoldText(source) && mayHoldText(target) && !targetElement.name().equals("text")) {
+    if (Types.mayHoldText(source)
+        && Types.mayHoldText(target)
+        && !targetElement.name().equals("text")) {
       requirements.add(Feature.UTF8);
     }
   }
@@ -462,14 +486,6 @@ final class Portability {
 
   private static boolean mayHoldTimeZone(ValueType type) {
     return hasTimeZone(type) || Types.isUserDefined(type) || type.name().startsWith("record");
-  }
-
-  private static boolean mayHoldText(ValueType type) {
-    ValueType element = Types.getElementType(type);
-    return Types.isString(element)
-        || Types.isUserDefined(element)
-        || Stream.of("json", "record", "tsvector", "tsquery", "xml", "unknown")
-            .anyMatch(element.name()::startsWith);
   }
 
   private static Set<String> splitWords(String words) {

@@ -154,6 +154,7 @@ public final class PostgresDialect implements Dialect {
     return switch (requirement) {
       case Feature.PRIVATE_SERVER -> false;
       case Feature.UTF8 -> profile.encoding().equals("UTF8");
+      case Feature.UNAMBIGUOUS_ENCODING -> !profile.hasAmbiguousEncoding();
       case Feature.SAME_VERSION -> catalog.hasSameMajorVersion(source);
       case Feature.SESSION_SETTINGS ->
           settings.equals(settings.toPortable()) && profile.environment().hasDefaultSettings();

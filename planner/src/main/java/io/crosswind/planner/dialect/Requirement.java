@@ -9,6 +9,8 @@ sealed interface Requirement {
     /** No source meets it. */
     PRIVATE_SERVER,
     UTF8,
+    /** Texts that are equal in UTF-8 are equal in the source's encoding. */
+    UNAMBIGUOUS_ENCODING,
     SAME_VERSION,
     /** The source parses and prints values under the settings of the client's session. */
     SESSION_SETTINGS

@@ -1,5 +1,7 @@
 package io.crosswind.planner.schema;
 
+import java.util.Set;
+
 /**
  * The properties of a database that decide which expressions mean the same there.
  *
@@ -36,6 +38,11 @@ public record SourceProfile(
   /** Creates a profile whose environment has not been read from a server. */
   public SourceProfile(String name, int majorVersion, boolean hasLogicalLocale, String encoding) {
     this(name, majorVersion, hasLogicalLocale, encoding, ServerEnvironment.UNKNOWN);
+  }
+
+  /** Returns whether two different texts in its encoding can convert to the same text in UTF-8. */
+  public boolean hasAmbiguousEncoding() {
+    return Set.of("EUC_JP", "EUC_JIS_2004", "EUC_TW").contains(encoding);
   }
 
   public boolean isImported() {

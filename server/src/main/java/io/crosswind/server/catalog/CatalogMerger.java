@@ -36,7 +36,9 @@ final class CatalogMerger {
 
   private CatalogMerger() {}
 
-  static Catalog mergeCatalog(ClusterConfig config, Map<String, SourceState> sourceStates) {
+  /** No imported type gets one of {@code savedViewNames}. */
+  static Catalog mergeCatalog(
+      ClusterConfig config, Map<String, SourceState> sourceStates, Set<TableName> savedViewNames) {
     Map<String, SourceState> states = new HashMap<>();
     sourceStates.forEach((source, state) ->
         states.put(source, state.applySamples().markMappedTables(config, source)));
@@ -54,6 +56,7 @@ final class CatalogMerger {
       }
     }
     Set<TableName> relationNames = new HashSet<>(storedTables.keySet());
+    relationNames.addAll(savedViewNames);
     config.tables().forEach(table -> relationNames.add(new TableName(PUBLIC_SCHEMA, table.name())));
     config.views().forEach(view -> relationNames.add(new TableName(PUBLIC_SCHEMA, view.name())));
     DatabaseLocale locale = Locales.chooseLocale(config.postgres().locale(), schemas.values());

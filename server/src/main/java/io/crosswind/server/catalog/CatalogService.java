@@ -12,7 +12,10 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.UserType;
 import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.cluster.SavedView;
+import io.crosswind.server.cluster.ViewStore;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.config.ClusterConfig;
@@ -37,6 +40,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +56,7 @@ public final class CatalogService implements AutoCloseable {
   private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration ENUM_REFRESH_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration IDLE_TICK = Duration.ofSeconds(1);
 
   private final Sleeper sleeper = new Sleeper();
@@ -71,6 +79,11 @@ public final class CatalogService implements AutoCloseable {
   private volatile ClusterConfig config;
   private volatile Catalog catalog;
   private volatile boolean isLoaded;
+
+  private volatile Supplier<List<SavedView>> savedViews = List::of;
+
+  /** The result of {@link #findConflictingViewNames} with which {@link #catalog} was merged. */
+  private Set<TableName> reservedViewNames = Set.of();
 
   /** The sources whose schema or error is part of {@link #catalog}. */
   private volatile Set<String> mergedSources;
@@ -123,7 +136,7 @@ public final class CatalogService implements AutoCloseable {
     for (SourceConfig source : config.sources()) {
       store.loadState(source.name()).ifPresent(state -> states.put(source.name(), state));
     }
-    catalog = CatalogMerger.mergeCatalog(config, states);
+    catalog = CatalogMerger.mergeCatalog(config, states, reservedViewNames);
     mergedSources = listKnownSources(states);
     exchange.registerHandler(Announcement.class, this::receiveAnnouncement);
     exchange.registerCallHandler(StateRequest.class, (_, request) -> serveState(request));
@@ -246,6 +259,32 @@ public final class CatalogService implements AutoCloseable {
     relatedRefreshes.join();
   }
 
+  /**
+   * Refreshes each source with an enum that may have been merged into one of {@code enums}. A
+   * source whose last poll has failed keeps its labels.
+   */
+  public void refreshEnums(Set<UserType> enums) {
+    Predicate<SourceSchema.Type> isMerged =
+        type ->
+            type.kind() == SourceSchema.TypeKind.ENUM
+                && enums.stream()
+                    .anyMatch(merged -> TypeMerger.isSubsequence(type.labels(), merged.labels()));
+    Map<String, SourceState> matching =
+        Maps.filterValues(
+            states,
+            state ->
+                state.error() == null
+                    && state.schema() != null
+                    && state.schema().types().stream().anyMatch(isMerged));
+    refreshes.startRefreshes(Set.copyOf(matching.keySet()), ENUM_REFRESH_TIMEOUT).join();
+  }
+
+  /** Keeps the names of the saved views free of imported types. */
+  public void reserveViewNames(ViewStore viewStore) {
+    savedViews = () -> viewStore.getSnapshot().views();
+    viewStore.addListener(sleeper::wakeUp);
+  }
+
   public void updateConfig(ClusterConfig newConfig) {
     config = newConfig;
     states.keySet().removeIf(source -> newConfig.findSource(source).isEmpty());
@@ -335,9 +374,12 @@ public final class CatalogService implements AutoCloseable {
 
   /** Changes that arrive during a rebuild share the next one. */
   private synchronized void rebuildCatalog() {
-    if (isStale.getAndSet(false)) {
-      Map<String, SourceState> currentStates = Map.copyOf(states);
-      Catalog merged = CatalogMerger.mergeCatalog(config, currentStates);
+    boolean wasStale = isStale.getAndSet(false);
+    Map<String, SourceState> currentStates = Map.copyOf(states);
+    Set<TableName> viewNames = findConflictingViewNames(currentStates);
+    if (wasStale || !viewNames.equals(reservedViewNames)) {
+      reservedViewNames = viewNames;
+      Catalog merged = CatalogMerger.mergeCatalog(config, currentStates, viewNames);
       try {
         listeners.forEach(listener -> listener.accept(merged));
       } catch (RuntimeException failure) {
@@ -347,6 +389,21 @@ public final class CatalogService implements AutoCloseable {
       catalog = merged;
       mergedSources = listKnownSources(currentStates);
     }
+  }
+
+  /** Returns the names of the saved views that are also those of a source's type. */
+  private Set<TableName> findConflictingViewNames(Map<String, SourceState> currentStates) {
+    Set<String> typeNames =
+        currentStates.values().stream()
+            .flatMap(state -> Stream.ofNullable(state.schema()))
+            .flatMap(schema -> schema.types().stream())
+            .map(type -> type.unquotedName().name())
+            .collect(Collectors.toSet());
+    return savedViews.get().stream()
+        .map(SavedView::name)
+        .filter(typeNames::contains)
+        .map(name -> new TableName("public", name))
+        .collect(Collectors.toSet());
   }
 
   private void publishState(String source, SourceState state) {

@@ -41,13 +41,18 @@ final class SourceRefreshes {
 
   /** Returns a future that completes within {@link #MENTION_REFRESH_TIMEOUT}, and never fails. */
   CompletableFuture<?> startRefreshes(Set<String> sources) {
+    return startRefreshes(sources, MENTION_REFRESH_TIMEOUT);
+  }
+
+  /** Returns a future that completes within {@code timeout}, and never fails. */
+  CompletableFuture<?> startRefreshes(Set<String> sources, Duration timeout) {
     return CompletableFuture.allOf(
             sources.stream()
                 .map(source ->
                     CompletableFuture.runAsync(
                         () -> refresher.accept(source), Thread::startVirtualThread))
                 .toArray(CompletableFuture<?>[]::new))
-        .orTimeout(MENTION_REFRESH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(_ -> null);
   }
 }

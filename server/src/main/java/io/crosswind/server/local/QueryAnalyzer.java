@@ -2,12 +2,14 @@ package io.crosswind.server.local;
 
 import com.google.common.base.Ascii;
 import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.dialect.ExactText;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.analysis.SystemCatalog;
@@ -21,6 +23,7 @@ import io.crosswind.server.query.NamedRelation;
 import io.crosswind.server.query.ResultColumn;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a client's text into algebra, and refuses everything but one read-only SELECT. */
@@ -213,7 +216,21 @@ final class QueryAnalyzer {
     @Override
     public boolean hasUnprovenKey(TableName name) {
       LogicalTable table = schema.catalog().tables().get(name);
-      return table != null && table.primaryKey().isEmpty() && !table.findCommonKey().isEmpty();
+      return table != null
+          && !table.findCommonKey().isEmpty()
+          && (table.primaryKey().isEmpty() || hasAmbiguousKey(table));
+    }
+
+    /** Returns whether two different keys at a source can be equal in UTF-8. */
+    private boolean hasAmbiguousKey(LogicalTable table) {
+      return Stream.concat(
+                  table.partitions().stream().map(LogicalTable.Partition::table),
+                  table.copies().stream())
+              .flatMap(stored -> Stream.ofNullable(schema.catalog().sources().get(stored.source())))
+              .anyMatch(SourceProfile::hasAmbiguousEncoding)
+          && table.columns().stream()
+              .anyMatch(column ->
+                  table.primaryKey().contains(column.name()) && Types.mayHoldText(column.type()));
     }
 
     @Override

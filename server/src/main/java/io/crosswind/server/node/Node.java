@@ -183,6 +183,7 @@ public final class Node implements AutoCloseable {
             telemetry::getClusterStatus,
             metrics);
     closer.register(clients::close);
+    catalogService.reserveViewNames(cluster.getViewStore());
     catalogService.addListener(clients::installCatalog);
 
     exchange.start();

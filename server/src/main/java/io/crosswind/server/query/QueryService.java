@@ -1,9 +1,11 @@
 package io.crosswind.server.query;
 
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.UserType;
 import io.crosswind.server.concurrent.CancellationToken;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,9 @@ public interface QueryService {
 
   /** Looks for new tables and columns at the sources that {@code sql} may refer to. */
   void refreshSchema(String sql);
+
+  /** Blocks. Reads the schemas of the reachable sources that may define one of {@code enums}. */
+  void refreshEnums(Set<UserType> enums);
 
   /** Blocks. Asks the source's gateways, and waits for the successor of one that has failed. */
   boolean isSourceReachable(String source);

@@ -4,9 +4,11 @@ import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Limit;
 import io.crosswind.planner.algebra.Relation.Project;
 import io.crosswind.planner.algebra.Relation.With;
+import io.crosswind.planner.dialect.EnvironmentDependencies;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.UserType;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.FairExecutor;
 import io.crosswind.server.concurrent.FairSemaphore;
@@ -210,8 +212,8 @@ final class RequestFactory {
   }
 
   /**
-   * Runs {@code analysis} again if it may have used outdated saved views, and if it fails in a way
-   * that an outdated source schema can explain.
+   * Runs {@code analysis} again if it may have used outdated saved views or enum labels, and if it
+   * fails in a way that an outdated source schema can explain.
    */
   private AnalyzedQuery analyzeWithRefresh(
       String sql,
@@ -222,6 +224,7 @@ final class RequestFactory {
     long viewVersion = views.getInstalledVersion();
     boolean hasLatestViews = false;
     boolean hasLatestSchema = false;
+    boolean hasLatestLabels = false;
     while (true) {
       AnalyzedQuery query;
       try {
@@ -248,6 +251,16 @@ final class RequestFactory {
                 : "";
         queryService.refreshSchema(String.join(" ", sql, settings.searchPath(), missingSource));
         hasLatestSchema = true;
+        continue;
+      }
+      // The check of a statement's tables covers only the types of their columns.
+      Set<UserType> enumeratedTypes =
+          hasLatestLabels || query.catalog().userTypes().isEmpty()
+              ? Set.of()
+              : EnvironmentDependencies.findEnumeratedTypes(query.relation(), query.catalog());
+      if (!enumeratedTypes.isEmpty()) {
+        queryService.refreshEnums(enumeratedTypes);
+        hasLatestLabels = true;
         continue;
       }
       if (hasLatestViews

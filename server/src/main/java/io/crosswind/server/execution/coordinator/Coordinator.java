@@ -6,6 +6,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.UserType;
 import io.crosswind.server.admission.LinkBacklogReporter;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.cluster.SavedQuery;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -190,6 +192,11 @@ public final class Coordinator implements QueryService, AutoCloseable {
   @Override
   public void refreshSchema(String sql) {
     services.catalogService().refreshMentionedSources(sql);
+  }
+
+  @Override
+  public void refreshEnums(Set<UserType> enums) {
+    services.catalogService().refreshEnums(enums);
   }
 
   @Override
