@@ -1,4 +1,4 @@
-# access-33, operations-62: access to a result of 0.2.0 depended on the current views
+# access-33, access-37, operations-62, operations-64: access to a result of 0.2.0 depended on the current views
 
 **Found by** an independent test of the operator's tools.
 
@@ -6,10 +6,18 @@
 
 **Cause.** The fix of K15 analyzed the result's SQL against the current views, and returned any error.
 
-**Fix.** The user must also be able to read each source table that the result's stages name, under some name or through a granted view. A name that no longer resolves is no refusal.
+**First fix.** The user also had to be able to read each source table that the result's stages name, under some name or below any granted view.
+A second independent test broke it both ways. A grant on a filtering view opened a result of the whole table (access-37), and the text search
+refused results of unchanged granted views (operations-64).
 
-**Limit.** 0.2.0 recorded nothing else. If it truncated a stage's SQL, or the stage has a source view's definition instead of its name, only the analysis checks that table.
+**Fix.** The analysis alone decides if the SQL names only tables, granted views and saved views of 0.2.0. With another configured view, each table of
+the stages must be readable or be one of the analysis. If a name is gone, or a view was saved since the upgrade, each must be readable by its own
+grant. If the stages then name no table of a source, all its views must be.
 
-**Test.** `UpgradeTest.checksAResultOfEarlierReleaseByTheTablesThatItRead`, which failed without the fix.
+**Limit.** 0.2.0 recorded nothing else. A user who drops or replaces a saved view over a granted view loses its old results. A source view whose
+definition stands in a stage, beside another table's name, is checked only by the analysis. Both end with the results' retention.
+
+**Test.** `UpgradeTest.checksAResultOfEarlierReleaseByTheTablesThatItRead`, `refusesAResultOfEarlierReleaseWhoseTableIsOnlyBelowAnotherGrantedView` and
+`servesAResultOfEarlierReleaseWhoseGrantedViewReadsOtherTablesNow`, which failed without the fixes.
 
 **Cost.** Each read of such a result searches its stages for the catalog's tables. Not measured.

@@ -70,7 +70,7 @@ public final class QueryDispatcher {
     requests =
         new RequestFactory(
             config, queryService, database, views, accessControl, evaluator, systemTables);
-    unrecordedGrantCheck = new UnrecordedGrantCheck(config, database, requests, accessControl);
+    unrecordedGrantCheck = new UnrecordedGrantCheck(views, database, requests, accessControl);
     serverVersion =
         Suppliers.memoize(
             () -> evaluator.readServerParameter("server_version", createDefaultSettings()));

@@ -10,69 +10,102 @@ import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
-import io.crosswind.server.config.ClusterConfig;
-import io.crosswind.server.config.ViewConfig;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.NamedRelation;
 import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.SnapshotReport;
+import io.crosswind.server.query.ViewDefinition;
 import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.security.Client;
 import io.crosswind.server.security.User;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Checks access to a result of release 0.2.0, whose report does not record the grants it used. */
 record UnrecordedGrantCheck(
-    Supplier<ClusterConfig> config,
+    ViewCatalog views,
     LocalDatabase database,
     RequestFactory requests,
     AccessControl accessControl) {
   /**
-   * Throws SQLSTATE 42501 if the client lacks a grant that the query's SQL needs now, or can no
-   * longer read a source table that its stages name.
+   * Throws SQLSTATE 42501 if the client lacks a grant that the query's SQL needs now. If its names
+   * may have changed their meaning, the client must also be able to read the tables of its stages.
    */
   void checkGrants(Client client, QueryReport report, SessionSettings settings) {
     User user = accessControl.getUser(client);
-    Set<TableName> readableTables = new HashSet<>(listTables(client, report.sql(), settings));
-    for (ViewConfig view : config.get().views()) {
-      var name = new TableName(ViewCatalog.SCHEMA, view.name());
-      if (user.hasGrantOnView(name)) {
-        readableTables.addAll(
-            listTables(client, "TABLE " + SqlText.quoteTableName(name), settings));
+    // A user can change a saved view, so that its tables say nothing about the result.
+    Optional<AnalyzedQuery> query =
+        analyzeQuery(client, report.sql(), settings)
+            .filter(analyzed ->
+                listUngrantedViews(user, analyzed.relations())
+                    .noneMatch(UnrecordedGrantCheck::isSavedSinceUpgrade));
+    if (query.isPresent()
+        && listUngrantedViews(user, query.get().relations())
+            .noneMatch(view -> views.isConfigured(view.name()))) {
+      return;
+    }
+    Set<TableName> readableTables =
+        query.map(analyzed -> Set.copyOf(analyzed.tables())).orElse(Set.of());
+    for (SnapshotReport snapshot : report.snapshots()) {
+      // Without a match, the stages have a source view's definition in place of its name.
+      Collection<List<TableName>> tables =
+          listLogicalNames(snapshot.source(), table -> isNamedByStage(table, report));
+      if (tables.isEmpty() && query.isEmpty()) {
+        tables = listLogicalNames(snapshot.source(), table -> !table.isHeap());
       }
-    }
-    ListMultimap<List<String>, TableName> logicalNames = ArrayListMultimap.create();
-    for (LogicalTable table : database.getCatalog().tables().values()) {
-      Stream.concat(
-              table.partitions().stream().map(LogicalTable.Partition::table),
-              table.copies().stream())
-          .filter(part -> isNamedByStage(part, report))
-          .forEach(part ->
-              logicalNames.put(
-                  List.of(part.source(), SqlText.quoteTableName(part.name())), table.name()));
-    }
-    for (List<TableName> names : Multimaps.asMap(logicalNames).values()) {
-      if (names.stream()
-          .noneMatch(name -> user.canReadTable(name) || readableTables.contains(name))) {
-        throw accessControl.denyTable(client, names.getFirst(), report.sql());
+      for (List<TableName> names : tables) {
+        if (names.stream()
+            .noneMatch(name -> user.canReadTable(name) || readableTables.contains(name))) {
+          throw accessControl.denyTable(client, names.getFirst(), report.sql());
+        }
       }
     }
   }
 
-  /**
-   * Returns the tables that the client may read with {@code sql}; none if it no longer resolves.
-   */
-  private List<TableName> listTables(Client client, String sql, SessionSettings settings) {
+  /** Returns the views that the user may read only with the grants on their inputs. */
+  private Stream<ViewDefinition> listUngrantedViews(User user, List<NamedRelation> relations) {
+    return relations.stream()
+        .filter(relation ->
+            relation.view() != null
+                && !(user.hasGrantOnView(relation.name()) && views.isBarrierView(relation)))
+        .flatMap(view ->
+            Stream.concat(Stream.ofNullable(view.view()), listUngrantedViews(user, view.inputs())));
+  }
+
+  private static boolean isSavedSinceUpgrade(ViewDefinition view) {
+    return view.origin() != null || view.settings() != null;
+  }
+
+  /** Returns the logical names of each table of {@code source} that {@code filter} accepts. */
+  private Collection<List<TableName>> listLogicalNames(
+      String source, Predicate<SourceTable> filter) {
+    ListMultimap<TableName, TableName> logicalNames = ArrayListMultimap.create();
+    for (LogicalTable table : database.getCatalog().tables().values()) {
+      Stream.concat(
+              table.partitions().stream().map(LogicalTable.Partition::table),
+              table.copies().stream())
+          .filter(part -> part.source().equals(source) && filter.test(part))
+          .forEach(part -> logicalNames.put(part.name(), table.name()));
+    }
+    return Multimaps.asMap(logicalNames).values();
+  }
+
+  /** Returns empty if {@code sql} no longer resolves. */
+  private Optional<AnalyzedQuery> analyzeQuery(
+      Client client, String sql, SessionSettings settings) {
     try {
-      return List.copyOf(requests.analyzeWithGrants(client, sql, settings).tables());
+      return Optional.of(requests.analyzeWithGrants(client, sql, settings));
     } catch (QueryException failure) {
       String sqlState = failure.getError().sqlState();
       if (!sqlState.startsWith("42") || sqlState.equals(SqlState.INSUFFICIENT_PRIVILEGE)) {
         throw failure;
       }
-      return List.of();
+      return Optional.empty();
     }
   }
 

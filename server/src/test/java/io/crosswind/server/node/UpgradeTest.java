@@ -109,12 +109,7 @@ class UpgradeTest {
   @ValueSource(strings = {"", "  - {name: customers, sql: SELECT 1}\n"})
   void checksAResultOfEarlierReleaseByTheTablesThatItRead(String viewEntry) throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(1)) {
-      Path usersFile =
-          upgradeWithUsers(
-              cluster,
-              text ->
-                  text.replaceFirst("(?m)^  - .?name: customers\\b.*\n(    .*\n)*", "")
-                      .replace("\nviews:\n", "\nviews:\n" + viewEntry));
+      Path usersFile = upgradeWithoutCustomersTable(cluster, viewEntry);
       try (var client = new ApiClient(cluster, 0, "analyst", TestCluster.PASSWORD)) {
         OutdatedUsersFileTest.writeUser(
             usersFile, "analyst", TestCluster.PASSWORD, "crm.customers");
@@ -126,6 +121,47 @@ class UpgradeTest {
         assertThat(client.getPath(CUSTOMERS_PATH).body()).contains("42501");
       }
     }
+  }
+
+  @Test
+  void refusesAResultOfEarlierReleaseWhoseTableIsOnlyBelowAnotherGrantedView() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1)) {
+      Path usersFile = upgradeWithoutCustomersTable(cluster, "");
+      OutdatedUsersFileTest.writeUser(usersFile, "analyst", TestCluster.PASSWORD, "gold_orders");
+      try (var client = new ApiClient(cluster, 0, "analyst", TestCluster.PASSWORD);
+          Connection connection = cluster.connect(0, "analyst");
+          var statement = connection.createStatement()) {
+        TestPostgres.waitUntil(() -> client.getPath("/v1/tables").body().contains("gold_orders"));
+        assertThat(client.getPath(CUSTOMERS_PATH).body()).contains("42501");
+
+        statement.execute("CREATE VIEW customers AS TABLE gold_orders");
+
+        assertThat(client.getPath(CUSTOMERS_PATH).body()).contains("42501");
+      }
+    }
+  }
+
+  @Test
+  void servesAResultOfEarlierReleaseWhoseGrantedViewReadsOtherTablesNow() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1)) {
+      Path usersFile =
+          upgradeWithoutCustomersTable(cluster, "  - {name: customers, sql: TABLE salaries}\n");
+      OutdatedUsersFileTest.writeUser(usersFile, "analyst", TestCluster.PASSWORD, "customers");
+      try (var client = new ApiClient(cluster, 0, "analyst", TestCluster.PASSWORD)) {
+        TestPostgres.waitUntil(() -> client.getPath("/v1/tables").body().contains("customers"));
+
+        assertThat(client.getPath(CUSTOMERS_PATH).parseJson().path("rows")).hasSize(20);
+      }
+    }
+  }
+
+  private static Path upgradeWithoutCustomersTable(TestCluster cluster, String viewEntry)
+      throws IOException {
+    return upgradeWithUsers(
+        cluster,
+        text ->
+            text.replaceFirst("(?m)^  - .?name: customers\\b.*\n(    .*\n)*", "")
+                .replace("\nviews:\n", "\nviews:\n" + viewEntry));
   }
 
   /** Starts the node on the directory of 0.2.0, and returns its users file. */
