@@ -219,7 +219,7 @@ final class OwnedServer implements AutoCloseable {
     try {
       return isOutageLasting ? cancellation.await(attempt) : awaitSession(cancellation);
     } catch (QueryException failure) {
-      throw shutdown.isCancelled()
+      throw shutdown.isCancelled() || !isOutageLasting
           ? failure
           : new QueryException(failure.getError().withKind(QueryError.Kind.PERMANENT), failure);
     }
@@ -322,9 +322,11 @@ final class OwnedServer implements AutoCloseable {
         }
         publishFailure(error.message());
         // Classes 28 and 3D are a rejected login and an unknown database.
+        // A fenced gateway has reached the server, and a retry will use its successor.
         isOutageLasting =
             error.sqlState().matches("(28|3D).*")
-                || System.nanoTime() - outageStartNanos > LASTING_OUTAGE.toNanos();
+                || (error.cause() != QueryError.Cause.NO_REACHABLE_SERVER
+                    && System.nanoTime() - outageStartNanos > LASTING_OUTAGE.toNanos());
         wasAttemptRejected = !error.sqlState().startsWith("08");
         attempt.completeExceptionally(failure);
         awaitNextAttempt(delay);

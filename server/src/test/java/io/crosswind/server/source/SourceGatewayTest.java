@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryError.Kind;
@@ -466,6 +467,23 @@ class SourceGatewayTest {
     }
     // This gateway belongs to another cluster, so neither has disturbed it.
     assertThat(queryValue(gateway.openSnapshot(), COUNT_SQL)).isEqualTo("100");
+  }
+
+  @Test
+  void errorOfAFencedGatewayNeverBecomesPermanent() throws Exception {
+    ClusterConfig config = TestGateway.createConfig(directory, server.getPort(), 10);
+    try (var newer = new TestGateway(config, 6);
+        SnapshotLease lease = newer.openSnapshot()) {
+      assertThat(queryValue(lease, COUNT_SQL)).isEqualTo("100");
+      try (var older = new TestGateway(config, 5)) {
+        var stopwatch = Stopwatch.createStarted();
+        // After 10 s, an outage counts as lasting.
+        while (stopwatch.elapsed().toSeconds() < 13) {
+          assertThat(getError(older.openSnapshot(), COUNT_SQL).kind()).isEqualTo(Kind.TRANSIENT);
+          Thread.sleep(200);
+        }
+      }
+    }
   }
 
   @Test
