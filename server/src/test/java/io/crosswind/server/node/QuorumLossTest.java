@@ -71,6 +71,28 @@ class QuorumLossTest {
   }
 
   @Test
+  void queryOutlastsTheConnectionFailuresOfAGatewayThatNoQuorumCanReplace() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(2);
+        var client = new ApiClient(cluster, 0, "root", "");
+        PostgresConnection lockHolder = cluster.getSource().openConnection("crm")) {
+      cluster.waitForGateways();
+      lockHolder.executeScript(LOCKED_VIEW);
+      String path = startQuery(cluster, client, "TABLE crm.locked_row");
+
+      cluster.stopNode(1);
+      lockHolder.executeScript("ALTER ROLE reader NOLOGIN");
+      lockHolder.executeScript(
+          "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'reader'");
+      Thread.sleep(Duration.ofSeconds(5));
+      lockHolder.executeScript("ALTER ROLE reader LOGIN; SELECT pg_advisory_unlock(42)");
+      cluster.startNode(1);
+
+      JsonNode report = waitForReport(client, path);
+      assertThat(report.path("state").asText()).as(report.toString()).isEqualTo("succeeded");
+    }
+  }
+
+  @Test
   void statementTimeoutEndsTheWaitForTheSave() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(2);
         NodeProcess voter = restartAsProcess(cluster);

@@ -208,6 +208,11 @@ final class FailureRecovery {
                 other -> !excludedServers.contains(other.server()) && costModel.isReachable(other));
   }
 
+  /** The gateway itself may be cut off, and only a quorum can replace it with one that connects. */
+  private boolean isAwaitingGatewayFailover(QueryError error) {
+    return error.sqlState().equals(SqlState.UNABLE_TO_CONNECT) && !services.queryLog().hasQuorum();
+  }
+
   private void handleStageError(StageEntry entry, QueryError error) {
     if (error.cause() == QueryError.Cause.LIBRARY_MISMATCH) {
       services.nodeCompatibility().recordLibraryMismatch(entry.stage.site().node());
@@ -229,6 +234,7 @@ final class FailureRecovery {
       return;
     }
     if (error.kind() != QueryError.Kind.TRANSIENT
+        && !isAwaitingGatewayFailover(error)
         && !canAvoidServer(entry.stage.site(), error)
         && !canAvoidOutdatedReplica(entry.stage.site(), error)) {
       if (error.kind() == QueryError.Kind.SCHEMA_CHANGED
