@@ -335,11 +335,13 @@ final class GossipMembership implements Membership {
 
   @Override
   public boolean isCopyingLog() {
-    return !isLogComplete.getAsBoolean()
-        && findLeader()
-            .flatMap(this::findStatus)
-            .filter(leader -> leader.role().activeVoters().contains(localNode))
-            .isPresent();
+    return findLeader()
+        .flatMap(this::findStatus)
+        .filter(leader ->
+            leader.role().activeVoters().contains(localNode)
+                ? !isLogComplete.getAsBoolean()
+                : listConfiguredVoters().contains(localNode))
+        .isPresent();
   }
 
   GossipedTable<GatewayTable> getGateways() {

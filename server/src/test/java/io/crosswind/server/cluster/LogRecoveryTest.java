@@ -443,6 +443,23 @@ class LogRecoveryTest {
   }
 
   @Test
+  void promotedNodeIsCopyingTheLogUntilItCountsAsAVoter() throws IOException {
+    ClusterConfig promoted = TestConfigs.createConfig(directory, 2, ", voter: true", "sources: []");
+    Path file = directory.resolve("crosswind.yaml");
+    String text = Files.readString(file).replaceFirst("(n1.*)true", "$1false");
+    cluster = new TestCluster(directory, ConfigLoader.loadConfig(Files.writeString(file, text)));
+    assertThat(getMembership("n1").isCopyingLog()).isFalse();
+
+    cluster.getNode("n1").cluster().updateConfig(promoted);
+    assertThat(getMembership("n1").isCopyingLog()).isTrue();
+
+    cluster.updateConfig(promoted);
+    waitUntil(() -> !getMembership("n1").isCopyingLog());
+    assertThat(getMembership("n1").findStatus("n0").orElseThrow().role().activeVoters())
+        .contains("n1");
+  }
+
+  @Test
   void ignoresTheViewsAndCommitsOfANonVoterThatMissedAReset() throws IOException {
     startCluster(4);
     for (int id = 1; id <= 20; id++) {
