@@ -21,6 +21,7 @@ import io.crosswind.planner.estimation.ReservationLedger;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.concurrent.RecentValue;
 import io.crosswind.server.config.ClusterConfig;
@@ -155,16 +156,27 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   public StageTracker trackStage(Stage stage) {
     tickTimer.recordActivity();
     StageTracker startedTracker = sites.trackStage(stage);
-    // A long stage must keep the reports frequent.
-    StageTracker tracker =
-        progress -> {
-          tickTimer.recordActivity();
-          return startedTracker.recordProgress(progress);
-        };
     synchronized (view) {
       view.getReservations().removeStage(stage);
     }
-    return tracker;
+    return new StageTracker() {
+      @Override
+      public double recordProgress(StageProgress progress) {
+        // A long stage must keep the reports frequent.
+        tickTimer.recordActivity();
+        return startedTracker.recordProgress(progress);
+      }
+
+      @Override
+      public void markMerged(int memberCount) {
+        startedTracker.markMerged(memberCount);
+      }
+
+      @Override
+      public void markUnchunked() {
+        startedTracker.markUnchunked();
+      }
+    };
   }
 
   @Override

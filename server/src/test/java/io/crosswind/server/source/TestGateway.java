@@ -24,7 +24,7 @@ import java.util.function.Supplier;
 /** A gateway of one source, {@code s}, with shortcuts for running statements. */
 final class TestGateway implements AutoCloseable {
   final SourceGateway gateway;
-  private final TcpExchange exchange;
+  final TcpExchange exchange;
 
   TestGateway(ClusterConfig config, long epoch) {
     this(config, epoch, Path.of("target", "lag-proofs.json"));
