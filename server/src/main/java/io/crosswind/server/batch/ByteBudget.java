@@ -43,6 +43,13 @@ public final class ByteBudget {
     return true;
   }
 
+  /**
+   * Counts {@code byteCount} bytes that the parent has reserved, even beyond this share's limit.
+   */
+  void adoptReservation(long byteCount) {
+    usedByteCount.addAndGet(byteCount);
+  }
+
   public void release(long byteCount) {
     usedByteCount.addAndGet(-byteCount);
     if (parent != null) {

@@ -18,7 +18,7 @@ final class SpillFile implements AutoCloseable {
   private static final double MAX_UNCOMPRESSED_BUDGET_FRACTION = 0.05;
 
   private final Path directory;
-  private final ByteBudget diskBudget;
+  private volatile ByteBudget diskBudget;
   private @Nullable FileChannel channel;
   private long size;
   private boolean isClosed;
@@ -28,6 +28,12 @@ final class SpillFile implements AutoCloseable {
   SpillFile(Path directory, ByteBudget diskBudget) {
     this.directory = directory;
     this.diskBudget = diskBudget;
+  }
+
+  /** Replaces the node's budget with {@code share}. */
+  synchronized void moveToShare(ByteBudget share) {
+    share.adoptReservation(size);
+    diskBudget = share;
   }
 
   byte[] encodeBatch(Batch batch) {

@@ -26,7 +26,7 @@ public final class Spool implements AutoCloseable {
 
   private static final long TIME_SLICE_NANOS = 10_000_000;
 
-  private final ByteBudget memoryBudget;
+  private ByteBudget memoryBudget;
   private final SpillFile spillFile;
   private final List<Morsel> entries = new ArrayList<>();
   private CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
@@ -181,6 +181,15 @@ public final class Spool implements AutoCloseable {
     reservedByteCount = 0;
     signalChange();
     spillFile.close();
+  }
+
+  /** Replaces the node's budgets with shares of them. Does nothing if the spool has others. */
+  synchronized void moveToShares(ByteBudget memoryShare, ByteBudget diskShare) {
+    if (memoryBudget == memoryShare.getRoot()) {
+      memoryShare.adoptReservation(reservedByteCount);
+      memoryBudget = memoryShare;
+      spillFile.moveToShare(diskShare);
+    }
   }
 
   private Morsel spillBatch(EncodedBatch batch) {

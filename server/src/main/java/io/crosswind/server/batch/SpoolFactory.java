@@ -54,6 +54,11 @@ public final class SpoolFactory {
     return new Spool(memoryBudget, new SpillFile(spillDirectory, diskBudget));
   }
 
+  /** Charges {@code spool} to {@code user}, unless it already has a user. */
+  public void assignUser(Spool spool, String user) {
+    spool.moveToShares(userMemoryBudgets.get(user), userDiskBudgets.get(user));
+  }
+
   /**
    * Returns the share of {@code user} in the operators' budget, which is as large as the spools'.
    */

@@ -1,5 +1,6 @@
 package io.crosswind.server.local;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.io.Files;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class BackendMemoryMonitor {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Pattern PRIVATE_KILOBYTES = Pattern.compile("RssAnon:\\s*(\\d+) kB");
+  private static final Pattern WORKER_TITLE = Pattern.compile("parallel worker for PID (\\d+)");
 
   /** A file, or a directory that parallel workers share, has the ID of the leading backend. */
   private static final Pattern TEMPORARY_FILE_NAME = Pattern.compile("pgsql_tmp(\\d+)\\..*");
@@ -112,11 +115,7 @@ final class BackendMemoryMonitor {
         backends =
             busyBackends.stream().filter(backend -> backend.terminationError == null).toList();
       }
-      enforceLimit(
-          Maps.toMap(backends, BackendMemoryMonitor::readPrivateBytes),
-          maxByteCount,
-          SqlState.OUT_OF_MEMORY,
-          "out of memory");
+      enforceLimit(measureMemory(backends), maxByteCount, SqlState.OUT_OF_MEMORY, "out of memory");
       TemporaryFileLimit limit = temporaryFileLimit;
       if (limit != null) {
         Map<Integer, Long> byteCounts = readTemporaryBytes(limit.directory());
@@ -149,12 +148,45 @@ final class BackendMemoryMonitor {
     }
   }
 
-  private static long readPrivateBytes(Backend backend) {
-    Matcher kilobytes =
-        PRIVATE_KILOBYTES.matcher(
-            PostgresProcess.readProcessFile(
-                Path.of("/proc", Integer.toString(backend.processId), "status")));
+  /** Returns the private bytes of each backend and its parallel workers. */
+  private static Map<Backend, Long> measureMemory(List<Backend> backends) {
+    Map<Integer, Long> workerByteCounts = new HashMap<>();
+    backends.stream()
+        .flatMap(
+            backend -> ProcessHandle.of(backend.processId).flatMap(ProcessHandle::parent).stream())
+        .findFirst()
+        .stream()
+        .flatMap(server -> listChildIds(server.pid()))
+        .forEach(processId -> {
+          Matcher title = WORKER_TITLE.matcher(readProcessFile(processId, "cmdline"));
+          if (title.find()) {
+            workerByteCounts.merge(
+                Integer.parseInt(title.group(1)), readPrivateBytes(processId), Long::sum);
+          }
+        });
+    return Maps.toMap(
+        backends,
+        backend ->
+            readPrivateBytes(backend.processId)
+                + workerByteCounts.getOrDefault(backend.processId, 0L));
+  }
+
+  /** {@link ProcessHandle#children} would read every process of the machine at each check. */
+  private static Stream<Long> listChildIds(long processId) {
+    return Splitter.on(' ')
+        .trimResults()
+        .omitEmptyStrings()
+        .splitToStream(readProcessFile(processId, "task/" + processId + "/children"))
+        .map(Long::valueOf);
+  }
+
+  private static long readPrivateBytes(long processId) {
+    Matcher kilobytes = PRIVATE_KILOBYTES.matcher(readProcessFile(processId, "status"));
     return kilobytes.find() ? Long.parseLong(kilobytes.group(1)) << 10 : 0;
+  }
+
+  private static String readProcessFile(long processId, String name) {
+    return PostgresProcess.readProcessFile(Path.of("/proc", Long.toString(processId), name));
   }
 
   private static Map<Integer, Long> readTemporaryBytes(File directory) {

@@ -31,6 +31,27 @@ class SpoolTest {
   }
 
   @Test
+  void spoolCountsAgainstAUserWhoIsAssignedLater() {
+    var factory = new SpoolFactory(directory, 40_000, 100_000);
+    try (Spool spool = factory.createSpool()) {
+      IntStream.range(0, 500).mapToObj(SpoolTest::createBatch).forEach(spool::append);
+
+      factory.assignUser(spool, "ann");
+      factory.assignUser(spool, "ann");
+
+      assertThat(factory.getDiskBudget("ann").getUsedByteCount())
+          .isPositive()
+          .isEqualTo(factory.getDiskBudget().getUsedByteCount());
+      spool.append(createBatch(0));
+      assertThat(factory.getDiskBudget("ann").getUsedByteCount())
+          .isEqualTo(factory.getDiskBudget().getUsedByteCount());
+    }
+    assertThat(factory.getDiskBudget("ann").getUsedByteCount()).isZero();
+    assertThat(factory.getDiskBudget().getUsedByteCount()).isZero();
+    assertThat(factory.getMemoryBudget().getUsedByteCount()).isZero();
+  }
+
+  @Test
   void readersFollowWriterAcrossMemoryAndDisk() {
     var factory = new SpoolFactory(directory, 40_000, 1_000_000);
     List<Batch> batches = IntStream.range(0, 500).mapToObj(SpoolTest::createBatch).toList();

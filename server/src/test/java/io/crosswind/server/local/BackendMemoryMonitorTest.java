@@ -16,16 +16,7 @@ class BackendMemoryMonitorTest {
   void endsLargestBackendOnlyAndLimitsEachProcess(@TempDir Path directory) {
     try (var process =
             PostgresProcess.start(PostgresInstallation.findBinaryDirectory(), directory, Map.of());
-        var pool =
-            new ConnectionPool(
-                new ConnectionOptions(
-                    new Endpoint.UnixSocket(process.getSocketPath()),
-                    "postgres",
-                    PostgresProcess.SUPERUSER,
-                    null,
-                    Map.of()),
-                2,
-                new BackendMemoryMonitor(64 << 20))) {
+        var pool = createPool(process, new BackendMemoryMonitor(64 << 20))) {
       String limits =
           pool.useConnection(
               new CancellationToken(),
@@ -55,16 +46,7 @@ class BackendMemoryMonitorTest {
         "BEGIN; DECLARE c NO SCROLL CURSOR FOR SELECT * FROM generate_series(1, %d); FETCH c; SELECT pg_sleep(%d)";
     try (var process =
             PostgresProcess.start(PostgresInstallation.findBinaryDirectory(), directory, Map.of());
-        var pool =
-            new ConnectionPool(
-                new ConnectionOptions(
-                    new Endpoint.UnixSocket(process.getSocketPath()),
-                    "postgres",
-                    PostgresProcess.SUPERUSER,
-                    null,
-                    Map.of()),
-                2,
-                monitor)) {
+        var pool = createPool(process, monitor)) {
       monitor.limitTemporaryFiles(process.getDataDirectory(), 32 << 20);
       long nextValue =
           pool.useConnection(
@@ -83,5 +65,40 @@ class BackendMemoryMonitorTest {
               });
       assertThat(nextValue).isEqualTo(2);
     }
+  }
+
+  @Test
+  void countsTheMemoryOfParallelWorkers(@TempDir Path directory) {
+    // One worker runs the whole query, and the leader only waits for its row.
+    String sql =
+        "SELECT length(string_agg(repeat('x', 10000) || n, '')), pg_sleep(20) FROM generate_series(1, 10000) n";
+    try (var process =
+            PostgresProcess.start(
+                PostgresInstallation.findBinaryDirectory(),
+                directory,
+                Map.of("update_process_title", "off"));
+        var pool = createPool(process, new BackendMemoryMonitor(64 << 20))) {
+      assertThatThrownBy(() ->
+              pool.useConnection(
+                  new CancellationToken(),
+                  connection -> {
+                    connection.execute(
+                        "SELECT set_config(name, 'on', false) FROM pg_settings WHERE name IN ('force_parallel_mode', 'debug_parallel_query')");
+                    return connection.execute(sql);
+                  }))
+          .hasMessageContaining("exceeded its limit of 64 MB");
+    }
+  }
+
+  private static ConnectionPool createPool(PostgresProcess process, BackendMemoryMonitor monitor) {
+    return new ConnectionPool(
+        new ConnectionOptions(
+            new Endpoint.UnixSocket(process.getSocketPath()),
+            "postgres",
+            PostgresProcess.SUPERUSER,
+            null,
+            Map.of()),
+        2,
+        monitor);
   }
 }

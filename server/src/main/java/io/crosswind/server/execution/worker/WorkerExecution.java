@@ -120,6 +120,12 @@ final class WorkerExecution {
       return false;
     }
     version = assignment.version();
+    if (lastAssignment == null) {
+      inboundStreams
+          .values()
+          .forEach(stream ->
+              services.spoolFactory().assignUser(stream.getSpool(), assignment.context().user()));
+    }
     lastAssignment = assignment;
 
     openSnapshots(newTasks, activeReporter.getCoordinator(), assignment.ageNanos());
