@@ -19,6 +19,6 @@
 
 **What remains.** The last runs accepted 43 to 51 queries, so up to 4% of the accepted ones were late, at 13 to 19 s. The goal is 1%. Those that were examined arrived in the first 2 s, and later queries overtook them on links and cores. Serving streams oldest first was not tried: on a slow link it would starve short queries.
 
-**Test.** `AdmissionControllerTest.refusesLargeQueriesWhoseTransfersExceedTheNodesCpu` and `refusesLargeQueriesWhileEarlierOnesAreOverdueOnBusyCores`.
+**Test.** `AdmissionControllerTest.refusesLargeQueriesWhoseTransfersExceedTheNodesCpu` and `refusesLargeQueriesWhileEarlierOnesAreOverdueOnBusyCores`. `OpenOverloadBugsTest.newNodeRefusesLargeQueriesAtOnceOrAnswersThemInTime` shows what remains.
 
 **Cost.** About 70% of that load is refused; at 2 a second, none was. While four large queries saturate a coordinator, it switches plans only for wrong row counts.

@@ -8,4 +8,4 @@
 
 **Fix.** None was tried. bug-history-1.md fixes one cause of a query that never ends.
 
-**Test.** None, because it did not repeat. CI's command with the optimizing compiler, on two cores of its own, had no violation in 314 acknowledged queries. Nor had 24 faults on three cores, three of them kills of all nodes, in 713; the longest takeover took 36 s. A later run of CI's command with that compiler, on three cores, had none in 282. Shared cores were not tried, and lock waits were not recorded.
+**Test.** `OpenOverloadBugsTest.nodeOnAStarvedCoreStaysAlive` shows that a starved node counts as failed. The stall did not repeat. CI's command with the optimizing compiler, on two cores of its own, had no violation in 314 acknowledged queries. Nor had 24 faults on three cores, three of them kills of all nodes, in 713; the longest takeover took 36 s. A later run of CI's command with that compiler, on three cores, had none in 282. Shared cores were not tried, and lock waits were not recorded.

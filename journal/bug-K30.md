@@ -10,6 +10,6 @@
 
 The planner still does not know the limit. A plan that partitions between nodes, a sort, and a join of another operator's output still need a second copy, and the spools of a dropped plan stay until the query ends. Beyond the limit they fail with 53100, as documented.
 
-**Test.** `OperatorEquivalenceTest.joinsInputsWhosePartitionedCopiesExceedTheSpillSpace`.
+**Test.** `OperatorEquivalenceTest.joinsInputsWhosePartitionedCopiesExceedTheSpillSpace`. `sortsAnInputWhoseSecondCopyExceedsTheSpillSpace` is expected to fail.
 
 **Cost.** Such a join reads its inputs several times, at most 65; not measured.

@@ -1,4 +1,4 @@
-# K35, K44: a burst stalls behind a congested path to a source
+# K35, K44: a burst stalls behind a congested path to a source (partly fixed)
 
 **Found by** runs with 60 sources; see scale-analyst-runs.md.
 
@@ -7,6 +7,8 @@
 **Cause.** Every statement crosses the congested link. Admission counted the links between nodes, but not the path from a server to its gateway, nor the transfers of other coordinators: in the test it accepted 60 s of transfers under a limit of 10 s. That this explains the runs is inferred.
 
 **Fix.** That path is a link like any other, coordinators report their transfers on busy links to each other, and the estimate includes the wait at a link. The runs with 60 sources were not repeated.
+
+**What remains.** Small probes cannot refute a low bandwidth of such a path, so its estimate returns to a guess of 100 Mbit/s within 15 s without transfers. A sudden overload is admitted at that rate until the path is measured again. At ten times the capacity of 8 Mbit/s, 34 of 69 accepted queries were late, and those examined had arrived in its first 2 s; at two and five times, none was. `ServerPathAdmissionTest.refusesAMinuteOfTransfersOverACongestedPathThatHasBeenIdle` is expected to fail.
 
 **Test.** `ServerPathAdmissionTest.refusesAMinuteOfTransfersOverACongestedPath`; `AdmissionControllerTest.countsOtherCoordinatorsTransfersUntilTheirReportExpires`.
 

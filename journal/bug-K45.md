@@ -8,6 +8,6 @@
 
 **Fix.** None. After the fixes of K18 and overload-3, two runs gave 6.4 and 8.3 s. Under the load of K18, the slowest refusal fell from 4.4 s to between 0.7 and 1.6 s once readers of sources yielded.
 
-**Test.** `bin/crosswind-testbed experiment overload --workload dashboard --warmup-s 10 --duration-s 20 --multiple 10` shows it.
+**Test.** `bin/crosswind-testbed experiment overload --workload dashboard --warmup-s 10 --duration-s 20 --multiple 10` shows it, and so does `OpenOverloadBugsTest.newNodeRefusesLargeQueriesAtOnceOrAnswersThemInTime`, on one core.
 
 **Cost.** None.

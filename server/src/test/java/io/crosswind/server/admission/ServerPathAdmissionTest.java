@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.estimation.ResultSampler;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
@@ -16,18 +17,36 @@ import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.config.LimitsConfig;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In the central layout, the slow link is the path from a server to its gateway. */
 class ServerPathAdmissionTest {
   @Test
   void refusesAMinuteOfTransfersOverACongestedPath() {
+    checkBurstIsRefused(LinkState.of(0.1, 1e6));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the bandwidth of an idle path to a server returns to a guess",
+      withExceptions = AssertionError.class)
+  void refusesAMinuteOfTransfersOverACongestedPathThatHasBeenIdle() {
+    var sampler = new ResultSampler();
+    for (int seconds = 0; seconds < 60; seconds++) {
+      sampler.getLink().recordRoundTrip(seconds, 0.1);
+      if (seconds < 30) {
+        sampler.recordSaturatedTransfer(seconds, 1e6, 1);
+      }
+    }
+    checkBurstIsRefused(sampler.getLink().getState(90));
+  }
+
+  /** Submits 60 transfers of 1 MB at once. */
+  private static void checkBurstIsRefused(LinkState path) {
     var server = new Site.Server("orders", "orders", "us", 0);
     var telemetry = new FixedTelemetry();
     LoadState idle = LoadState.of(1, 4, 1);
-    telemetry
-        .cluster
-        .addNode("us", "us", idle)
-        .addServer(server, "eu", idle, LinkState.of(0.1, 1e6));
+    telemetry.cluster.addNode("us", "us", idle).addServer(server, "eu", idle, path);
     var admission =
         new AdmissionController(
             telemetry,

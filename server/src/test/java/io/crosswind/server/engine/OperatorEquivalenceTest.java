@@ -12,6 +12,7 @@ import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.SortKey;
 import io.crosswind.planner.dialect.PostgresDialect;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -56,6 +57,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds the engine's operators to PostgreSQL's rows, in memory and with spills. */
 class OperatorEquivalenceTest {
@@ -270,14 +272,7 @@ class OperatorEquivalenceTest {
   @ParameterizedTest
   @EnumSource(Relation.JoinKind.class)
   void joinsInputsWhosePartitionedCopiesExceedTheSpillSpace(Relation.JoinKind kind) {
-    diskByteCount = 24 << 20;
-    loadInputs(0, 1, 0, 0, 0);
-    connection.executeScript(
-        """
-        INSERT INTO t0 (c0, c4) SELECT nullif(n, 7), (SELECT string_agg(md5(n || '-' || i), '') FROM generate_series(1, 16) i) FROM generate_series(1, 25000) n;
-        INSERT INTO t1 (c0, c4) SELECT c0 + 100, c4 FROM t0\
-        """);
-    reloadSpools();
+    fillMostOfTheSpillSpace();
     Relation join =
         new Relation.Join(
             kind,
@@ -292,6 +287,28 @@ class OperatorEquivalenceTest {
             join, join.columns().stream().filter(column -> column.id() % 100 == 0).toList()),
         false,
         kind.name());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a sort spills a second copy of its input, and the planner does not know the limit",
+      withExceptions = AssertionError.class)
+  void sortsAnInputWhoseSecondCopyExceedsTheSpillSpace() {
+    fillMostOfTheSpillSpace();
+    Relation input = createInput(0);
+    var sort = new Relation.Sort(input, List.of(new SortKey(input.columns().get(0), false, false)));
+    assertDoesNotThrow(() -> checkRelation(sort, true, "sort"));
+  }
+
+  private void fillMostOfTheSpillSpace() {
+    diskByteCount = 24 << 20;
+    loadInputs(0, 1, 0, 0, 0);
+    connection.executeScript(
+        """
+        INSERT INTO t0 (c0, c4) SELECT nullif(n, 7), (SELECT string_agg(md5(n || '-' || i), '') FROM generate_series(1, 16) i) FROM generate_series(1, 25000) n;
+        INSERT INTO t1 (c0, c4) SELECT c0 + 100, c4 FROM t0\
+        """);
+    reloadSpools();
   }
 
   @Test

@@ -1,0 +1,44 @@
+# Overload of each resource
+
+`bin/crosswind-testbed overload` measures the capacity for one kind of query with 18 clients, and then offers multiples of it for 15 s.
+A cell passes if no node exits, every refusal has a retry hint, no accepted query fails, at most 1% of them are late, goodput is at
+least half of the capacity, and nothing is refused 10 s after the backlog has drained. Late means beyond `max_queue_ms` plus twice the
+estimate, as the client timed it. Two answers of each cell are compared with one PostgreSQL.
+
+## First run
+
+One run at `27df1fc6`, with heaps of 1 GB. Each of three nodes had one core, the two sources shared one, and the clients and the
+simulated WAN another. The rest of the machine was busy. `link` and `source_link` have 8 Mbit/s; the latter has all nodes in one region.
+
+| Resource | Load | Accepted | Late | Longest, s | Refused | Refusals' p99, s | Goodput | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| `heap` | 2x | 64 | 0 | 12.3 | 14 | 0.89 | 115% | Passed |
+| `heap` | 5x | 64 | 0 | 18.6 | 131 | 0.70 | 142% | Passed |
+| `heap` | 10x | 88 | 0 | 14.1 | 302 | 0.79 | 200% | Passed |
+| `node_cpu` | 2x | 170 | 0 | 9.6 | 91 | 0.31 | 98% | Passed |
+| `node_cpu` | 5x | 124 | 0 | 13.8 | 528 | 0.27 | 107% | Passed |
+| `node_cpu` | 10x | 144 | 0 | 14.0 | 1161 | 0.08 | 106% | Passed |
+| `private_postgres` | 2x | 56 | 0 | 4.4 | 46 | 0.71 | 85% | Passed |
+| `private_postgres` | 5x | 58 | 0 | 9.2 | 197 | 0.99 | 65% | Passed |
+| `private_postgres` | 10x | 35 | 0 | 14.8 | 475 | 1.66 | 79% | Passed |
+| `source` | 2x | 153 | 0 | 9.2 | 54 | 0.74 | 141% | Passed |
+| `source` | 5x | 140 | 0 | 9.5 | 377 | 1.13 | 122% | Passed |
+| `source` | 10x | 163 | 0 | 8.4 | 872 | 0.56 | 145% | Passed |
+| `link` | 2x | 477 | 0 | 9.2 | 21 | 0.85 | 129% | Passed |
+| `link` | 5x | 452 | 0 | 16.0 | 793 | 1.79 | 125% | Passed |
+| `link` | 10x | 414 | 0 | 12.3 | 2076 | 1.38 | 123% | Passed |
+| `source_link` | 2x | 66 | 0 | 13.4 | 39 | 0.05 | 97% | Passed |
+| `source_link` | 5x | 57 | 0 | 10.1 | 205 | 0.04 | 97% | Passed |
+| `source_link` | 10x | 69 | 34 | 19.1 | 456 | 0.04 | 103% | **Failed** |
+
+Where goodput exceeds 100%, the capacity was measured too low, probably on JVMs that were still compiling, and the multiples are that much
+smaller: `heap` at 10x was about five times the best rate. `heap` saturated the nodes' cores as well, and most of its refusals name a node.
+The failed cell is in bug-K35.md.
+
+| Load, with three cores for all nodes and two for the sources | Result | Verdict |
+|---|---|---|
+| `steady`: `freight` on 10 sources and five nodes, 3,000 queries an hour for 2 minutes | None of 88 refused; median estimate error 4% | Passed |
+| Three bursts of 200 of its queries that took under 0.5 s | None refused; the last answers after 4.4, 3.2 and 3.2 s | Passed |
+| Three bursts of 200 `dashboard` queries | 42, 13 and 0 refused, although the rest ended within 2.5 s (bug-K53.md) | **Failed** |
+
+The overload of bug-K18.md, which hits new nodes with a mix of large queries, had 2 of 64, 0 of 60 and 7 of 66 accepted queries late in three runs: **failed**.

@@ -1,0 +1,159 @@
+package io.crosswind.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.base.Stopwatch;
+import io.crosswind.server.IntermittentFailure;
+import io.crosswind.server.http.ApiClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+
+/** Shows the known issues of overloaded nodes and servers. */
+class OpenOverloadBugsTest {
+  private static final long MAX_QUEUE_MILLIS = 10_000;
+
+  /** {@code sqlState} is empty after an answer, and {@code estimatedMillis} 0 after an error. */
+  private record Outcome(String sqlState, long elapsedMillis, long estimatedMillis) {
+    boolean isRefused() {
+      return sqlState.equals("53000");
+    }
+
+    boolean isAnsweredInTime() {
+      return sqlState.isEmpty() && elapsedMillis <= MAX_QUEUE_MILLIS + 2 * estimatedMillis;
+    }
+  }
+
+  @Test
+  @IntermittentFailure("admission sees that statements hold all connections only after 2 s")
+  void lookupBehindUnderestimatedStatementsIsRefusedOrAnsweredInTime() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.startWithConfig(
+            config -> config.replace("/sales'}", "/sales', max_connections: 4}"))) {
+      for (int index = 0; index < 20; index++) {
+        String user = "user" + index;
+        Thread.startVirtualThread(
+            new FutureTask<>(
+                () -> timeQuery(() -> cluster.connect(0, user), "TABLE sales.slow_rows", 60_000)));
+      }
+      await().atMost(Duration.ofMinutes(1)).until(() -> cluster.countSlowStatements() > 0);
+
+      Outcome lookup =
+          timeQuery(() -> cluster.connect(0, "other"), "SELECT * FROM orders WHERE id = 1", 12_000);
+
+      assertThat(lookup).matches(outcome -> outcome.isRefused() || outcome.isAnsweredInTime());
+    }
+  }
+
+  @Test
+  @IntermittentFailure("a new node's estimates are too low, and refusals queue for its cores")
+  void newNodeRefusesLargeQueriesAtOnceOrAnswersThemInTime() throws Exception {
+    String sql =
+        """
+        SELECT sum(position), max(previous) FROM (
+          SELECT rank() OVER w AS position, lag(c.name) OVER w AS previous FROM orders o, customers c
+          WINDOW w AS (ORDER BY o.id * c.id, c.name)) ranked\
+        """;
+    try (TestCluster cluster = TestCluster.startUnshared(1);
+        NodeProcess node = restartOnOneCore(cluster, 0);
+        var clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Outcome>> futures = new ArrayList<>();
+      for (int index = 0; index < 100; index++) {
+        String user = "user" + index;
+        futures.add(clients.submit(() -> timeQuery(() -> node.openConnection(user), sql, 20_000)));
+      }
+      List<Outcome> outcomes = new ArrayList<>();
+      for (Future<Outcome> future : futures) {
+        outcomes.add(future.get());
+      }
+
+      assertThat(outcomes)
+          .allMatch(outcome ->
+              outcome.isRefused() ? outcome.elapsedMillis() < 1000 : outcome.isAnsweredInTime());
+    }
+  }
+
+  @Test
+  @IntermittentFailure("a node that is silent for 2.5 s counts as failed")
+  void nodeOnAStarvedCoreStaysAlive() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(3);
+        NodeProcess node = restartOnOneCore(cluster, 2)) {
+      var client = new ApiClient(cluster, 0, "root", "");
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> !client.getPath("/v1/cluster").body().contains("dead"));
+      runTool("chrt", "--all-tasks", "--idle", "--pid", "0", Long.toString(node.process().pid()));
+      Process competitor =
+          new ProcessBuilder(
+                  "taskset", "--cpu-list", readLastCore(), "timeout", "8", "sha256sum", "/dev/zero")
+              .start();
+      try {
+        while (competitor.isAlive()) {
+          assertThat(client.getPath("/v1/cluster").body()).doesNotContain("dead");
+          Thread.sleep(Duration.ofMillis(200));
+        }
+      } finally {
+        competitor.destroy();
+        node.process().destroyForcibly();
+      }
+    }
+  }
+
+  private static NodeProcess restartOnOneCore(TestCluster cluster, int nodeIndex)
+      throws IOException {
+    cluster.stopNode(nodeIndex);
+    NodeProcess node = NodeProcess.startNode(cluster.getDirectory(), cluster.getNode(nodeIndex));
+    node.waitUntilQuerySucceeds("SELECT count(*) FROM orders, customers");
+    runTool(
+        "taskset",
+        "--all-tasks",
+        "--cpu-list",
+        "--pid",
+        readLastCore(),
+        Long.toString(node.process().pid()));
+    return node;
+  }
+
+  /** Repeats {@code command}, which fails if a thread of its target process ends meanwhile. */
+  private static void runTool(String... command) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> !TestCluster.runProcess(new ProcessBuilder(command), "").contains("exit code"));
+  }
+
+  private static String readLastCore() throws IOException {
+    return Files.readString(Path.of("/proc/self/status"))
+        .replaceFirst("(?s).*Cpus_allowed_list:[^\\n]*\\b(\\d+)\\n.*", "$1");
+  }
+
+  private static Outcome timeQuery(Callable<Connection> connector, String sql, int timeoutMillis)
+      throws Exception {
+    var stopwatch = Stopwatch.createStarted();
+    try (Connection connection = connector.call();
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET statement_timeout = " + timeoutMillis);
+      stopwatch.reset().start();
+      statement.execute(sql);
+      String notice = statement.getWarnings().getMessage();
+      return new Outcome(
+          "",
+          stopwatch.elapsed().toMillis(),
+          Long.parseLong(notice.replaceFirst(".*estimated_ms=(\\d+).*", "$1")));
+    } catch (SQLException failure) {
+      return new Outcome(failure.getSQLState(), stopwatch.elapsed().toMillis(), 0);
+    }
+  }
+}
