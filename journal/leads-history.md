@@ -9,5 +9,8 @@ An independent check of clients' records under faults left these leads without s
 | `statement_timeout` fires 2 s late | Two causes reproduced; the tester's own is unknown. A SQL query waited for its save while a voter was paused. Planning that waits for a gateway gave each search another millisecond. | The timeout or a cancellation ends the wait for the save. No search starts after the timeout. | `QuorumLossTest.statementTimeoutEndsTheWaitForTheSave`, `PlanningGateTest.startsNoSearchAfterTheStatementTimeout` |
 | Cancelled exports leave partial copies for 10 minutes | Reproduced. | The sender of an unfinished copy tells the receiver to delete it. After the sender's crash it still stays for 10 minutes. | `ReplicatedResultStoreTest.deletesThePartialCopyOfAnUncommittedResult` |
 | A temporary table of 18 MB fails with 53200 | Reproduced with 6 MB in a share of 10 MiB: the input and the new table were both charged. | The input's charge ends before the table's starts. | `SmallHeapTest.temporaryTableIsChargedOnceWhileItIsFilled` |
+| A rare 42501 on `TABLE v` of a saved view | One cause reproduced; the tester's own is unknown. A view that a node could not install gave 42501 even to users who may read its tables. | They get the cause. The view's recorded inputs decide who they are. | `ViewTest.explainsAnUnavailableSavedViewToTheReadersOfItsTables` |
+
+From the code, 42501 is also possible if a configured view or the user's grants change between a query's analysis and its check of the grants. That was not reproduced.
 
 From the code, `statement_timeout` still does not interrupt an analysis that waits for the latest views or a source's schema, or the probe of `skip_unreachable_partitions`. An HTTP query's timeout is also reported late while its coordinator's failure is being detected.

@@ -1,6 +1,8 @@
 package io.crosswind.server.session;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalars;
@@ -85,7 +87,7 @@ public final class ViewCatalog {
       if (!name.isEmpty()) {
         refreshBarriers();
       }
-      return relation -> user.isPresent() && findDeniedTable(user.get(), relation).isEmpty();
+      return relation -> user.isPresent() && isReadable(user.get(), relation);
     });
   }
 
@@ -258,6 +260,31 @@ public final class ViewCatalog {
         && view.inputs().isEmpty()
         && view.sql().startsWith(BARRIER_PREFIX)
         && view.sql().endsWith(BARRIER_SUFFIX);
+  }
+
+  /** A saved view that could not be installed has no definition, but has recorded its inputs. */
+  private boolean isReadable(User user, NamedRelation relation) {
+    if (findDeniedTable(user, relation).isEmpty()) {
+      return true;
+    }
+    if (relation.view() != null || findSavedInputs(relation.name()).isEmpty()) {
+      return false;
+    }
+    return Streams.stream(
+            Traverser.<TableName>forGraph(name -> findSavedInputs(name).orElse(List.of()))
+                .breadthFirst(relation.name()))
+        .allMatch(name -> findSavedInputs(name).isPresent() || user.canReadTable(name));
+  }
+
+  /** Returns empty unless {@code name} is a saved view whose inputs are recorded. */
+  private Optional<List<TableName>> findSavedInputs(TableName name) {
+    if (!name.schema().equals(SCHEMA) || isConfigured(name.name())) {
+      return Optional.empty();
+    }
+    return store.getSnapshot().views().stream()
+        .filter(view -> view.name().equals(name.name()) && view.version() != 0)
+        .findFirst()
+        .map(view -> view.inputs().stream().map(ViewDefinition.Input::name).toList());
   }
 
   private Optional<TableName> findDeniedTable(User user, NamedRelation relation) {

@@ -113,6 +113,27 @@ class ViewTest {
   }
 
   @Test
+  void explainsAnUnavailableSavedViewToTheReadersOfItsTables() throws SQLException {
+    CLUSTER.getSource().executeScript("sales", "CREATE TABLE returns (id integer)");
+    try (Connection analyst = CLUSTER.connect(0, "analyst");
+        Connection member = CLUSTER.connect(0, "member")) {
+      executeSql(analyst, "CREATE VIEW team_returns AS SELECT id FROM sales.returns");
+      executeSql(analyst, "CREATE VIEW team_return_count AS SELECT count(*) FROM team_returns");
+      try {
+        CLUSTER.getSource().executeScript("sales", "DROP TABLE returns");
+        TestPostgres.waitUntil(
+            () -> describeFailure(analyst, "TABLE sales.returns").contains("does not exist"));
+        for (String view : new String[] {"team_returns", "team_return_count"}) {
+          assertThat(describeFailure(analyst, "TABLE " + view)).contains("is unavailable");
+          assertThat(describeFailure(member, "TABLE " + view)).contains("permission denied");
+        }
+      } finally {
+        executeSql(analyst, "DROP VIEW team_return_count, team_returns");
+      }
+    }
+  }
+
+  @Test
   void appliesChangeOfGroupToItsMembers() throws SQLException {
     assertThat(CLUSTER.runCommand(PASSWORD, "add-user", "clerk", "--group", "clerks"))
         .contains("does not exist");
