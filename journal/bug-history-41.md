@@ -1,4 +1,4 @@
-# history-41: a result under 2 KiB expired before its query succeeded
+# history-41, history-50: a result under 2 KiB expired before its query succeeded
 
 **Found by** an independent check of clients' records under faults.
 

@@ -88,4 +88,28 @@ class QueryStatusTest {
       client.sendRequest("DELETE", runningPath, "");
     }
   }
+
+  /** The log's clock stops with the cluster, and bounds a timeout's age only to within a minute. */
+  @Test
+  void actualTimeIncludesAnOutageOfTheCluster() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1);
+        var client = new ApiClient(cluster, 0, "root", "")) {
+      cluster.stopNode(0);
+      String path;
+      try (NodeProcess node = NodeProcess.startNode(cluster.getDirectory(), cluster.getNode(0))) {
+        node.waitUntilQuerySucceeds("SELECT count(*) FROM orders");
+        path =
+            client.postSql("TABLE sales.slow_rows").headers().firstValue("Location").orElseThrow();
+        node.process().destroyForcibly();
+      }
+      cluster
+          .getSource()
+          .executeScript("sales", "CREATE OR REPLACE VIEW slow_rows AS SELECT 1 AS id");
+      Thread.sleep(65_000);
+      cluster.startNode(0);
+      TestPostgres.waitUntil(() -> client.getPath(path).body().contains("succeeded"));
+
+      assertThat(client.getPath(path).parseJson().path("actual_ms").asLong()).isGreaterThan(65_000);
+    }
+  }
 }

@@ -50,6 +50,13 @@ final class QueryAttempt {
 
   private final CompletableFuture<QueryReport> publication = new CompletableFuture<>();
   private final Assignment.QueryContext context;
+
+  /**
+   * The time before a takeover that only the wall clock shows. It is reported, but times nothing
+   * out.
+   */
+  private final long outageMillis;
+
   private Timeouts.@Nullable Timeout timeout;
   private volatile PlannedQuery query;
   private volatile Execution execution;
@@ -79,6 +86,9 @@ final class QueryAttempt {
     this.services = services;
     this.reportRouter = reportRouter;
     retryBudget = new RetryBudget(System::nanoTime, services.queryLog()::hasQuorum);
+    outageMillis =
+        Math.max(
+            0, System.currentTimeMillis() - savedReport.submittedEpochMs() - getElapsedMillis());
     QueryRequest request = query.request();
     context =
         new Assignment.QueryContext(
@@ -366,7 +376,7 @@ final class QueryAttempt {
         error == null && context.storedAttempt() == 0
             ? services.queryLog().computeMinCommitMillis()
             : 0;
-    outcome = new Outcome(state, error, getElapsedMillis() + commitMillis);
+    outcome = new Outcome(state, error, outageMillis + getElapsedMillis() + commitMillis);
     if (timeout != null) {
       timeout.close();
     }
