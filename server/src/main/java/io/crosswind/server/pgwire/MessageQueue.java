@@ -8,6 +8,7 @@ import io.crosswind.server.session.MemoryAccount;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -31,6 +32,7 @@ final class MessageQueue implements AutoCloseable {
   /** How long a client may pause within a message, which holds memory. */
   private static final Duration MESSAGE_STALL_TIMEOUT = Duration.ofSeconds(60);
 
+  private static final Duration DISCARD_IDLE_TIMEOUT = Duration.ofMillis(500);
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
 
   private final BlockingQueue<Optional<FrontendMessage>> messages = new LinkedBlockingQueue<>();
@@ -71,8 +73,21 @@ final class MessageQueue implements AutoCloseable {
       }
     } catch (QueryException failure) {
       fatalError = failure;
+      if (!failure.getError().sqlState().equals(SqlState.PROTOCOL_VIOLATION)) {
+        discardInput(socket);
+      }
     } finally {
       messages.add(Optional.empty());
+    }
+  }
+
+  /** libpq loses an error if the connection ends while it is sending the refused message. */
+  private static void discardInput(ClientSocket socket) throws IOException {
+    socket.setReadTimeout(DISCARD_IDLE_TIMEOUT);
+    try {
+      socket.getInput().skipNBytes(Integer.MAX_VALUE);
+    } catch (SocketTimeoutException | EOFException _) {
+      // The client has stopped sending.
     }
   }
 

@@ -57,6 +57,13 @@ class CommandLineClientsTest {
   }
 
   @Test
+  void reportsAnOversizedMessageToAClientThatIsStillSending() {
+    String script = "SELECT '%s';".formatted("x".repeat(MessageQueue.MAX_MESSAGE_BYTE_COUNT + 1));
+    assertThat(TestCluster.runProcess(createClient("root", findPsql(), "-X"), script))
+        .contains("invalid message length");
+  }
+
+  @Test
   void describesTemporaryTableAndUncommittedView() {
     String script =
         """
