@@ -165,15 +165,7 @@ public final class TableDiscovery {
 
   /** Makes each column that some sources lack optional, and each without a common type text. */
   private TableConfig mapColumns(String name, List<SourceTable> group) {
-    Map<String, List<ValueType>> columnTypes = new LinkedHashMap<>();
-    for (SourceTable table : group) {
-      StoredPartition.create(table, Map.of(), Map.of(), null, types.getSourceTypes(table.source()))
-          .listColumns()
-          .forEach(column ->
-              columnTypes
-                  .computeIfAbsent(column.name(), _ -> new ArrayList<>())
-                  .add(column.type()));
-    }
+    Map<String, List<ValueType>> columnTypes = mapColumnTypes(group);
     List<String> optionalColumns =
         List.copyOf(Maps.filterValues(columnTypes, found -> found.size() < group.size()).keySet());
     if (!optionalColumns.isEmpty()) {
@@ -182,7 +174,7 @@ public final class TableDiscovery {
               .formatted(name, optionalColumns));
     }
     Set<String> textColumns =
-        Maps.filterValues(columnTypes, found -> !hasCommonType(found)).keySet();
+        Maps.filterValues(columnTypes, found -> findCommonType(found).isEmpty()).keySet();
     if (!textColumns.isEmpty()) {
       notes.add(
           "\"%s\": the columns %s have no common type, and are mapped to text."
@@ -214,36 +206,62 @@ public final class TableDiscovery {
     return new TableConfig(name, null, false, optionalColumns, false, partitions);
   }
 
+  private Map<String, List<ValueType>> mapColumnTypes(List<SourceTable> group) {
+    Map<String, List<ValueType>> columnTypes = new LinkedHashMap<>();
+    for (SourceTable table : group) {
+      StoredPartition.create(table, Map.of(), Map.of(), null, types.getSourceTypes(table.source()))
+          .listColumns()
+          .forEach(column ->
+              columnTypes
+                  .computeIfAbsent(column.name(), _ -> new ArrayList<>())
+                  .add(column.type()));
+    }
+    return columnTypes;
+  }
+
   private static boolean hasSimilarRowCounts(List<SourceTable> group) {
     var rowCounts = group.stream().mapToDouble(SourceTable::rowCount).summaryStatistics();
     return rowCounts.getMax() <= MAX_COPY_ROW_COUNT_RATIO * rowCounts.getMin();
   }
 
-  private boolean hasCommonType(List<ValueType> columnTypes) {
+  private Optional<ValueType> findCommonType(List<ValueType> columnTypes) {
     Optional<ValueType> common = Optional.of(columnTypes.getFirst());
     for (ValueType type : columnTypes) {
       common = common.flatMap(known -> new TypeWidening(types).findCommonType(known, type));
     }
-    return common.isPresent();
+    return common;
   }
 
-  /** Returns the tables with the columns that all of them have, in one order. */
-  private static List<SourceTable> keepCommonColumns(List<SourceTable> group) {
-    List<Column> columns =
-        group.getFirst().columns().stream()
-            .filter(column ->
-                group.stream()
-                    .allMatch(table ->
-                        table.columns().stream().map(Column::name).anyMatch(column.name()::equals)))
-            .toList();
+  /**
+   * Returns the tables with the columns that all of them have, in one order. A column whose logical
+   * type changes the text of its values is mapped to that type, so that those values are compared.
+   */
+  private List<SourceTable> keepCommonColumns(List<SourceTable> group) {
+    Map<String, List<ValueType>> columnTypes = mapColumnTypes(group);
+    columnTypes.values().removeIf(found -> found.size() < group.size());
+    Map<String, ValueType> castTypes = new HashMap<>();
+    Map<String, String> expressions = new HashMap<>();
+    columnTypes.forEach((name, found) -> {
+      Optional<ValueType> common = findCommonType(found);
+      if (common.isEmpty() || common.get().name().startsWith("double precision")) {
+        ValueType type = common.orElse(ValueType.of("text"));
+        castTypes.put(name, type);
+        expressions.put(name, SqlText.quoteIdentifier(name) + "::" + type.name());
+      }
+    });
     return group.stream()
         .map(table ->
             new SourceTable(
                 table.source(),
                 table.name(),
-                columns.stream()
-                    .flatMap(common ->
-                        table.columns().stream().filter(own -> own.name().equals(common.name())))
+                columnTypes.keySet().stream()
+                    .flatMap(
+                        name -> table.columns().stream().filter(own -> own.name().equals(name)))
+                    .map(own ->
+                        new Column(
+                            own.name(),
+                            castTypes.getOrDefault(own.name(), own.type()),
+                            own.isNotNull()))
                     .toList(),
                 table.primaryKey(),
                 List.of(),
@@ -254,7 +272,7 @@ public final class TableDiscovery {
                 table.definitionHash(),
                 0,
                 table.traits(),
-                TableMapping.IDENTITY,
+                new TableMapping(expressions, Map.of(), null),
                 Map.of(),
                 false))
         .toList();

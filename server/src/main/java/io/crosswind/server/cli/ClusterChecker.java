@@ -8,11 +8,14 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.server.catalog.CheckReport;
 import io.crosswind.server.catalog.SourceChecker;
+import io.crosswind.server.config.CertificateAuthority;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigException;
+import io.crosswind.server.config.NodeCertificate;
 import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.security.UsersFile;
+import io.crosswind.server.session.SchemaChecker;
 import io.crosswind.server.source.postgresql.PostgresDriver;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
@@ -20,10 +23,9 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
 /** Finds what would stop a node on this machine, or one of its tables or views. */
 final class ClusterChecker {
@@ -34,6 +36,7 @@ final class ClusterChecker {
   static CheckReport checkCluster(ClusterConfig config) throws IOException {
     var report = new CheckReport();
     checkSecurityFiles(config.security(), report);
+    config.nodes().forEach(node -> checkNodeCertificate(config.security(), node.id(), report));
     checkNativeLibrary(report);
     Catalog catalog =
         new SourceChecker(new PostgresDriver(System::getenv), config, report).checkSources();
@@ -48,10 +51,7 @@ final class ClusterChecker {
             MAX_TEMP_BYTES,
             config.postgres().timeZone());
     try (LocalDatabase database = LocalDatabase.start(options)) {
-      Map<String, String> views = new LinkedHashMap<>();
-      config.views().forEach(view -> views.put(view.name(), view.sql()));
-      database.installCatalog(catalog, views);
-      database.listMissingRelations().forEach(error -> report.addError(error.message()));
+      SchemaChecker.checkSchema(database, catalog, config).forEach(report::addError);
       compareVersions(catalog, database.getCatalog(), report);
     } catch (QueryException | IllegalStateException | UncheckedIOException failure) {
       report.addError(String.valueOf(failure.getMessage()));
@@ -89,7 +89,21 @@ final class ClusterChecker {
     }
   }
 
-  /** A machine holds only its own node's key, so keys are not checked. */
+  /** A machine holds only its own node's key, so a node without a readable one is skipped. */
+  private static void checkNodeCertificate(
+      SecurityConfig security, String nodeId, CheckReport report) {
+    NodeCertificate.findFiles(security, nodeId)
+        .filter(files -> Files.isReadable(files.keyFile()))
+        .ifPresent(files -> {
+          try {
+            var _ = files.createListenerContext();
+            CertificateAuthority.checkKeyPair(files);
+          } catch (ConfigException | IOException | GeneralSecurityException failure) {
+            report.addError("node \"%s\": %s".formatted(nodeId, failure.getMessage()));
+          }
+        });
+  }
+
   private static void checkSecurityFiles(SecurityConfig security, CheckReport report) {
     Path certificates = security.certificateDirectory();
     if (certificates != null && !Files.isReadable(certificates.resolve("ca.crt"))) {

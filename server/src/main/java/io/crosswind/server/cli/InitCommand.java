@@ -221,6 +221,7 @@ final class InitCommand implements Callable<Integer> {
   private static String formatYaml(Map<String, Object> document) {
     DumperOptions options = new DumperOptions();
     options.setWidth(MAX_LINE_LENGTH);
+    options.setNonPrintableStyle(DumperOptions.NonPrintableStyle.ESCAPE);
     return ConfigFile.addMarkers(new Yaml(options).dump(document));
   }
 }

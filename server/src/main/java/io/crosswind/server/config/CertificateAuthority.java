@@ -7,15 +7,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.spec.ECGenParameterSpec;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
@@ -31,6 +36,7 @@ import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.bc.BcX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
@@ -110,6 +116,31 @@ public final class CertificateAuthority {
     return true;
   }
 
+  /** Throws {@link ConfigException} unless the key of {@code files} belongs to its certificate. */
+  public static void checkKeyPair(NodeCertificate files)
+      throws IOException, GeneralSecurityException {
+    PublicKey publicKey =
+        new JcaX509CertificateConverter()
+            .getCertificate(readPem(files.certificateFile(), X509CertificateHolder.class))
+            .getPublicKey();
+    String algorithm = publicKey.getAlgorithm();
+    var signature =
+        Signature.getInstance(
+            Map.of("EC", "SHA256withECDSA", "RSA", "SHA256withRSA")
+                .getOrDefault(algorithm, algorithm));
+    signature.initSign(
+        KeyFactory.getInstance(algorithm)
+            .generatePrivate(
+                new PKCS8EncodedKeySpec(
+                    readPem(files.keyFile(), PrivateKeyInfo.class).getEncoded())));
+    byte[] signedBytes = signature.sign();
+    signature.initVerify(publicKey);
+    if (!signature.verify(signedBytes)) {
+      throw new ConfigException(
+          "%s is not the key of %s".formatted(files.keyFile(), files.certificateFile()));
+    }
+  }
+
   private static X509v3CertificateBuilder createBuilder(
       X500Name issuer, X500Name subject, KeyPair keys, Duration validity) throws IOException {
     SubjectPublicKeyInfo publicKey =
@@ -166,7 +197,11 @@ public final class CertificateAuthority {
   private static <T> T readPem(Path file, Class<T> type) throws IOException {
     try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
       Object content = parser.readObject();
-      if (!type.isInstance(content)) {
+      // One file may hold both a key and certificates.
+      while (content != null && !type.isInstance(content)) {
+        content = parser.readObject();
+      }
+      if (content == null) {
         throw new ConfigException(
             file + ": expected a PEM certificate or an unencrypted PKCS #8 key");
       }

@@ -116,9 +116,15 @@ final class CatalogRewriter {
         : query;
   }
 
-  /** Returns whether the rewritten query is right only under the user's role. */
-  boolean dependsOnRole() {
-    return dependsOnRole;
+  /**
+   * Throws SQLSTATE 0A000 if {@code query}, which has been rewritten, needs both a role and stages.
+   */
+  void checkSourceTables(AnalyzedQuery query) {
+    if (dependsOnRole && !query.tables().isEmpty()) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a query cannot read both source tables and a catalog that depends on grants, such as information_schema");
+    }
   }
 
   private Scalar rewriteNode(Scalar node) {

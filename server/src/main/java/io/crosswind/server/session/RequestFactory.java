@@ -359,11 +359,7 @@ final class RequestFactory {
     if (request.origin().context().isTableInput()) {
       rewritten = OutputSettings.rewriteForStorage(rewritten, request.origin().settings());
     }
-    if (rewriter.dependsOnRole() && !query.tables().isEmpty()) {
-      throw new QueryException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "a query cannot read both source tables and a catalog that depends on grants, such as information_schema");
-    }
+    rewriter.checkSourceTables(query);
     return new QueryRequest(request.origin(), rewritten, request.parameterValues());
   }
 

@@ -152,6 +152,77 @@ class InitAndCheckTest {
   }
 
   @Test
+  void initComparesValuesAsTheLogicalTableHasThem() {
+    for (String type : List.of("float4", "float8")) {
+      server.executeScript("postgres", "CREATE DATABASE " + type);
+      server.executeScript(
+          type,
+          """
+          CREATE DOMAIN rate AS %1$s;
+          CREATE TABLE exact AS SELECT 0.5::%1$s AS rate;
+          CREATE TABLE rounded AS SELECT 0.1::%1$s AS rate;
+          CREATE TABLE rounded_array AS SELECT ARRAY[0.1::%1$s] AS rate;
+          CREATE TABLE rounded_domain AS SELECT 0.1::rate AS rate;
+          CREATE TABLE texts AS SELECT 1.50::%2$s AS rate; ANALYZE
+          """
+              .formatted(type, type.equals("float4") ? "real" : "numeric"));
+    }
+    String url = "postgresql://reader@127.0.0.1:%d/".formatted(server.getPort());
+    runCommand(directory, "init", url + "float4", url + "float8");
+    assertThat(ConfigLoader.loadConfig(directory.resolve("crosswind.yaml")).tables())
+        .hasSize(5)
+        .filteredOn(TableConfig::isCopied)
+        .extracting(TableConfig::name)
+        .containsExactly("exact");
+  }
+
+  @Test
+  void initKeepsControlCharacters() {
+    server.executeScript("postgres", "CREATE DATABASE control");
+    server.executeScript("control", "CREATE TABLE U&\"a\\0081b\" (id int)");
+    runCommand(
+        directory, "init", "postgresql://reader@127.0.0.1:%d/control".formatted(server.getPort()));
+    assertThat(ConfigLoader.loadConfig(directory.resolve("crosswind.yaml")).tables())
+        .extracting(TableConfig::name)
+        .containsExactly("a\u0081b");
+  }
+
+  @Test
+  void checkRejectsANodeCertificateThatIsTruncatedOrHasAnotherKey() throws IOException {
+    writeConfiguration("security: {certificate_dir: certificates}\n");
+    runCommand(directory, "create-certificates");
+    Path keyFile = directory.resolve("certificates/n0.key");
+    Files.writeString(keyFile, Files.readString(directory.resolve("certificates/ca.key")));
+    assertThat(runCommand(directory, "check"))
+        .contains("n0.key is not the key of")
+        .endsWith("exit code 1");
+
+    Path file = directory.resolve("certificates/n0.crt");
+    Files.writeString(file, Files.readString(file).substring(0, 300));
+    assertThat(runCommand(directory, "check"))
+        .contains("error: node \"n0\"")
+        .endsWith("exit code 1");
+
+    Files.delete(keyFile);
+    assertThat(runCommand(directory, "check")).endsWith(": valid\n");
+  }
+
+  @Test
+  void checkRejectsExactlyTheViewsThatANodeCannotRead() throws IOException {
+    writeConfiguration(
+        """
+        views:
+          - {name: servers, sql: 'SELECT name, id FROM crosswind.sources, eu.zips'}
+          - {name: sizes, sql: "SELECT pg_total_relation_size('eu.zips')"}
+          - {name: listing, sql: 'SELECT table_name::text, id FROM information_schema.tables, eu.zips'}
+        """);
+    assertThat(runCommand(directory, "check").lines().filter(line -> line.startsWith("error: ")))
+        .satisfiesExactly(
+            line -> assertThat(line).contains("sizes", "pg_total_relation_size is not supported"),
+            line -> assertThat(line).contains("listing", "cannot read both"));
+  }
+
+  @Test
   void commandsPrintAsciiDigitsUnderAnyLocale() throws IOException {
     writeConfiguration("tables: [{name: zips, source: eu}]\n");
     assertThat(runCommand(directory, List.of("-Duser.language=ar", "-Duser.country=SA"), "check"))
