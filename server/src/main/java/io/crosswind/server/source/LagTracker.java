@@ -1,5 +1,6 @@
 package io.crosswind.server.source;
 
+import com.google.common.primitives.Doubles;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,11 @@ final class LagTracker {
   private final Supplier<String> proofKey;
   private LagProofStore.@Nullable Proof publishedProof;
   private volatile @Nullable String collationMismatch;
+
+  /** The last commit that the standby has replayed, by the primary's and the monotonic clock. */
+  private double commitEpochSeconds;
+
+  private long commitNanos;
 
   /** {@code proofKey} changes with the URL of the replica or its primary. */
   LagTracker(
@@ -82,10 +88,24 @@ final class LagTracker {
               replayed.collationVersions()));
     }
     lag.recordReplica(replayed);
-    if (progress.commitAgeSeconds() < lag.getLagSeconds()) {
-      lag.restoreCheckpoint(
-          new ReplicaLag.Checkpoint(
-              requestNanos - (long) (1e9 * Math.max(0, progress.commitAgeSeconds())), replayed));
+    if (Double.isFinite(progress.commitAgeSeconds())) {
+      updateCommitTime(progress, requestNanos);
+      lag.offerCheckpoint(new ReplicaLag.Checkpoint(commitNanos, replayed));
+    }
+  }
+
+  /**
+   * A wall clock that is behind the primary's understates the age of the last replayed commit. So
+   * the older of the standby's and this node's results counts when a commit is first observed, and
+   * from then on the monotonic clock.
+   */
+  private void updateCommitTime(ServerSession.RecoveryProgress progress, long requestNanos) {
+    double localAgeSeconds =
+        (double) System.currentTimeMillis() / 1e3 - progress.commitEpochSeconds();
+    long ageNanos = (long) (1e9 * Doubles.max(0, progress.commitAgeSeconds(), localAgeSeconds));
+    if (progress.commitEpochSeconds() != commitEpochSeconds) {
+      commitEpochSeconds = progress.commitEpochSeconds();
+      commitNanos = requestNanos - ageNanos;
     }
   }
 

@@ -82,6 +82,21 @@ final class ReplicaLag {
     }
   }
 
+  /**
+   * Adopts {@code checkpoint} if it is newer than the proof. Its time is limited to that of the
+   * oldest recorded position that the replica has not replayed.
+   */
+  synchronized void offerCheckpoint(Checkpoint checkpoint) {
+    long requestNanos = checkpoint.requestNanos();
+    Checkpoint oldestPending = pendingCheckpoints.peekFirst();
+    if (oldestPending != null && oldestPending.requestNanos() - requestNanos < 0) {
+      requestNanos = oldestPending.requestNanos();
+    }
+    if (replayedCheckpoint == null || requestNanos - replayedCheckpoint.requestNanos() > 0) {
+      restoreCheckpoint(new Checkpoint(requestNanos, checkpoint.position()));
+    }
+  }
+
   /** Forgets the proof, because the server may have been restored or replaced. */
   synchronized void reset() {
     replicaPosition = null;

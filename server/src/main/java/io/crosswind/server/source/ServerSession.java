@@ -21,9 +21,12 @@ public interface ServerSession extends AutoCloseable {
    * What a standby itself knows of its primary.
    *
    * @param receivedOffset the end of the log that it has received; null unless it is streaming
-   * @param commitAgeSeconds the age of the last replayed commit; infinite if there is none
+   * @param commitAgeSeconds the age of the last replayed commit by the standby's clock; infinite if
+   *     there is none
+   * @param commitEpochSeconds the time of that commit by the primary's clock; 0 if there is none
    */
-  record RecoveryProgress(@Nullable Long receivedOffset, double commitAgeSeconds) {}
+  record RecoveryProgress(
+      @Nullable Long receivedOffset, double commitAgeSeconds, double commitEpochSeconds) {}
 
   /** A consistent view of the server's data. */
   interface Snapshot extends AutoCloseable {

@@ -84,7 +84,8 @@ final class PostgresSession implements ServerSession {
           pg_last_wal_receive_lsn() - '0/0' AS received) AS offsets
         WHERE coalesce(status, 'streaming') = 'streaming'
           AND replayed <= greatest(received, latest_end_lsn - '0/0')),
-        coalesce(date_part('epoch', clock_timestamp() - pg_last_xact_replay_timestamp()), 'Infinity')\
+        coalesce(date_part('epoch', clock_timestamp() - pg_last_xact_replay_timestamp()), 'Infinity'),
+        coalesce(date_part('epoch', pg_last_xact_replay_timestamp()), 0)\
       """;
 
   private final ServerConfig server;
@@ -250,7 +251,9 @@ final class PostgresSession implements ServerSession {
   public RecoveryProgress readRecoveryProgress() {
     CommandResult.Row row = readControlRow(RECOVERY_PROGRESS_SQL);
     return new RecoveryProgress(
-        row.getNullableString(0) == null ? null : row.getLong(0), row.getDouble(1));
+        row.getNullableString(0) == null ? null : row.getLong(0),
+        row.getDouble(1),
+        row.getDouble(2));
   }
 
   @Override
