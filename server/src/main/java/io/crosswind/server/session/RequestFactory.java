@@ -26,10 +26,12 @@ import io.crosswind.server.query.ViewDefinition;
 import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.security.Client;
 import io.crosswind.server.security.User;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -308,16 +310,19 @@ final class RequestFactory {
     };
   }
 
-  QueryRequest rebuildRequest(ClientQuery origin) {
+  QueryRequest rebuildRequest(ClientQuery origin, Instant submissionTime) {
+    var days = new RelativeDays(database, origin.settings(), submissionTime);
+    Function<String, AnalyzedQuery> analysis =
+        sql -> analyzeAgain(origin, sql, origin.parameterTypeOids());
     AnalyzedQuery query =
         analyzeWithRefresh(
             origin.sql(),
             origin.settings(),
             origin.context(),
-            () -> analyzeAgain(origin, origin.sql(), origin.parameterTypeOids()));
+            () -> analysis.apply(days.replaceInSql(origin.sql(), analysis)));
     return completeRequest(
         new Client(origin.user(), "cluster", ""),
-        new QueryRequest(origin, query, origin.parameterValues()));
+        new QueryRequest(origin, query, days.replaceInParameters(origin.parameterValues(), query)));
   }
 
   /** Turns an analyzed query into the request that a coordinator runs. */

@@ -11,6 +11,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,16 +54,7 @@ class ViewRecoveryTest {
         Connection connection = cluster.connect(0, "root");
         var statement = connection.createStatement();
         PostgresConnection gate = cluster.getSource().openConnection("sales")) {
-      gate.executeScript(
-          """
-          CREATE FUNCTION wait_for_gate() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
-            WHILE NOT pg_try_advisory_xact_lock_shared(42) LOOP PERFORM pg_sleep(0.05); END LOOP;
-            RETURN 10;
-          END $$;
-          CREATE VIEW gated AS SELECT wait_for_gate() AS n;
-          CREATE VIEW replacement AS SELECT 20 AS n;
-          SELECT pg_advisory_lock(42)
-          """);
+      createGatedView(gate);
       switch (relation) {
         case SAVED_VIEW -> statement.execute("CREATE VIEW report AS SELECT n FROM sales.gated");
         case CONFIGURED_VIEW, GRANTED_VIEW, VIEW_THAT_BECOMES_A_TABLE ->
@@ -87,6 +83,42 @@ class ViewRecoveryTest {
 
       assertThat(survivor.getPath(survivor.waitForQuery(submission) + "/results").body())
           .contains("[[\"10\"]]");
+    }
+  }
+
+  @Test
+  void takeoverAfterMidnightKeepsRelativeDays() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(3);
+        var coordinator = new ApiClient(cluster, 2, "root", "");
+        var survivor = new ApiClient(cluster, 0, "root", "");
+        PostgresConnection gate = cluster.getSource().openConnection("sales")) {
+      createGatedView(gate);
+      TestPostgres.waitUntil(
+          () -> describeOutcome(cluster, "EXPLAIN TABLE sales.gated").contains("gated"));
+      TestPostgres.waitUntil(() -> coordinator.getPath("/v1/tables").body().contains("gated"));
+      Instant midnight = Instant.now().plusSeconds(65).truncatedTo(ChronoUnit.MINUTES);
+      String timeZone =
+          "ZONE+" + DateTimeFormatter.ISO_LOCAL_TIME.format(midnight.atZone(ZoneOffset.UTC));
+      String sql =
+          "SELECT concat_ws(' ', 'today', n, 'Today'::date - current_date, $1::date - current_date,"
+              + " lower('[yesterday,)'::daterange) - current_date, $2::varchar) FROM sales.gated";
+      ApiClient.Response submission =
+          coordinator.sendRequest(
+              "POST",
+              "/v1/queries",
+              """
+              {"sql": "%s", "parameters": ["tomorrow", "tomorrow"], "settings": {"TimeZone": "%s"}}\
+              """
+                  .formatted(sql, timeZone),
+              "Content-Type",
+              "application/json");
+      Thread.sleep(Duration.between(Instant.now(), midnight));
+
+      cluster.stopNode(2);
+      gate.executeScript("SELECT pg_advisory_unlock(42)");
+
+      assertThat(survivor.getPath(survivor.waitForQuery(submission) + "/results").body())
+          .contains("today 10 0 1 -1 tomorrow");
     }
   }
 
@@ -132,6 +164,19 @@ class ViewRecoveryTest {
       cluster.waitUntilReady(0);
       assertThat(describeOutcome(cluster, "TABLE kept")).isEqualTo("[7]");
     }
+  }
+
+  private static void createGatedView(PostgresConnection gate) {
+    gate.executeScript(
+        """
+        CREATE FUNCTION wait_for_gate() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+          WHILE NOT pg_try_advisory_xact_lock_shared(42) LOOP PERFORM pg_sleep(0.05); END LOOP;
+          RETURN 10;
+        END $$;
+        CREATE VIEW gated AS SELECT wait_for_gate() AS n;
+        CREATE VIEW replacement AS SELECT 20 AS n;
+        SELECT pg_advisory_lock(42)
+        """);
   }
 
   private static TestCluster startClusterWithViewGrant() throws IOException {

@@ -226,8 +226,8 @@ public final class Coordinator implements QueryService, AutoCloseable {
                 .formatted(services.queryLog().describeQuorum()));
   }
 
-  private QueryRequest buildRequest(ClientQuery query) {
-    return Objects.requireNonNull(requestBuilder).buildRequest(query);
+  private QueryRequest buildRequest(ClientQuery query, Instant submissionTime) {
+    return Objects.requireNonNull(requestBuilder).buildRequest(query, submissionTime);
   }
 
   private static QueryException countRefusal(QueryException failure) {

@@ -336,7 +336,8 @@ final class QueryAttempt {
                             .catalogService()
                             .refreshChangedSource(source, request.query().tables()),
                     Thread::startVirtualThread)));
-    return requestBuilder.buildRequest(request.origin());
+    return requestBuilder.buildRequest(
+        request.origin(), Instant.ofEpochMilli(savedReport.submittedEpochMs()));
   }
 
   private void publishOutcome(

@@ -132,6 +132,7 @@ final class QueryTakeover {
   private PlannedQuery planQuery(SavedQuery saved, long receivedNanos) {
     checkTimeout(saved, receivedNanos);
     QueryReport report = saved.report();
+    Instant submissionTime = Instant.ofEpochMilli(report.submittedEpochMs());
     QueryRequest request =
         requestBuilder.buildRequest(
             new ClientQuery(
@@ -144,9 +145,9 @@ final class QueryTakeover {
                 saved.timeoutMillis(),
                 report.skippedSources(),
                 receivedNanos,
-                Objects.requireNonNullElse(saved.context(), QueryContext.EMPTY)));
-    return PlannedQuery.planQuery(
-        request, Instant.ofEpochMilli(report.submittedEpochMs()), services);
+                Objects.requireNonNullElse(saved.context(), QueryContext.EMPTY)),
+            submissionTime);
+    return PlannedQuery.planQuery(request, submissionTime, services);
   }
 
   /** Searches again, with the adoptable stages costed at what is left of them. */

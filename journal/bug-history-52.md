@@ -1,0 +1,17 @@
+# history-52: a takeover after midnight changed 'today'
+
+**Found by** an independent check of clients' records under faults.
+
+**How it showed.** `current_date` kept the day of the submission, while `'today'::date`, `'yesterday'` and such parameters moved by a day.
+
+**Cause.** A takeover, or a restart after DDL, analyzes the text again, and PostgreSQL parses these words with its current time.
+
+**Fix.** On a later day, `RelativeDays` first replaces each word with the submission's date. It asks PostgreSQL which words are dates: misspelled, only
+those give 22007. So the same word in a text value stays.
+
+**Limit.** A word that is split over a continued string, or spelled with escapes, is not found. A cast of a text value, such as `'today'::text::date`,
+reads the clock of the server that evaluates it.
+
+**Test.** `ViewRecoveryTest.takeoverAfterMidnightKeepsRelativeDays`, which failed without the fix.
+
+**Cost.** One more analysis for each such word, only across midnight. Not measured.
