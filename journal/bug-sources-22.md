@@ -8,7 +8,7 @@
 
 **Fix.** They are recorded. Running the source's function on a node, or at import, would execute code that no query has asked for. So the
 cast of a stored column becomes another column of its scan (`SourceCasts`, `ComputedColumns`). Any other such cast still fails with 0A000 if
-the plan uses the type on a node: one of a computed value, one to the type, or one above a barrier, LIMIT, set operation or the nullable side
+the plan uses the type on a node: one of a computed value, one to the type, a guarded one, or one above a barrier, LIMIT, set operation or the nullable side
 of a join.
 
 **Test.** `SourceSemanticsTest.userDefinedCastOfAColumnRunsInItsScan`, `SchemaImportTest.userDefinedCastRunsOnlyAtItsSource`.

@@ -40,7 +40,6 @@ final class ComputedColumns {
   private final Function<Scalar, Optional<Definition>> definitionFinder;
   private final VariableAllocator allocator;
   private final Map<TableName, LogicalTable> tables;
-  private final Map<Definition, Variable> variables = new HashMap<>();
 
   /**
    * @param sql the source's expression over the stored columns of {@code scan}
@@ -98,21 +97,38 @@ final class ComputedColumns {
       return operator;
     }
     List<Relation> inputs = new ArrayList<>(Relations.listInputs(operator));
-    Relation rewritten = Relations.mapScalars(operator, scalar -> rewriteScalar(scalar, inputs));
+    boolean hasFilter =
+        operator instanceof Aggregate aggregate
+            && aggregate.calls().stream().anyMatch(call -> call.filter() != null);
+    Relation rewritten =
+        Relations.mapScalars(operator, scalar -> rewriteScalar(scalar, inputs, hasFilter));
     return Relations.project(Relations.withInputs(rewritten, inputs), operator.columns());
   }
 
-  /** Adds each column that the result uses to one of {@code inputs}. */
-  private Scalar rewriteScalar(Scalar scalar, List<Relation> inputs) {
+  /**
+   * Adds each column that the result uses to one of {@code inputs}.
+   *
+   * @param isGuarded whether a condition can prevent the evaluation of {@code scalar}
+   */
+  private Scalar rewriteScalar(Scalar scalar, List<Relation> inputs, boolean isGuarded) {
     Definition definition = definitionFinder.apply(scalar).orElse(null);
-    if (definition != null) {
-      Variable variable =
-          variables.computeIfAbsent(definition, _ -> allocator.createVariable(scalar.type()));
+    if (definition != null && !(isGuarded && definition.canFail())) {
+      // The column of another occurrence may have become NULL in an outer join.
+      Variable variable = allocator.createVariable(scalar.type());
       if (tryAddColumn(inputs, definition, variable)) {
         return variable;
       }
     }
-    return Scalars.mapOperands(scalar, operand -> rewriteScalar(operand, inputs));
+    // The operands of AND have no order.
+    return Scalars.mapOperands(
+        scalar,
+        operand ->
+            rewriteScalar(
+                operand,
+                inputs,
+                isGuarded
+                    || (!(scalar instanceof Scalar.And)
+                        && Scalars.isGuardedOperand(scalar, operand))));
   }
 
   private boolean tryAddColumn(List<Relation> relations, Definition definition, Variable variable) {

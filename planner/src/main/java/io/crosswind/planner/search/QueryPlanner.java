@@ -17,7 +17,7 @@ public final class QueryPlanner {
         new CatalogQuery(request.relation(), request.nextVariableId(), request.catalog());
     CatalogQuery query =
         SourceClock.replaceClockCalls(
-            StorageFunctions.moveToScans(SourceCasts.moveToScans(analyzed)));
+            StorageFunctions.moveToScans(SourceCasts.moveToScans(analyzed, request.options())));
     return new CopySelector(
         new PlanningRequest(
             query.relation(),

@@ -7,6 +7,7 @@ import com.google.common.primitives.Bytes;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.rules.SourceCasts;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SqlText;
@@ -81,6 +82,7 @@ public final class LocalEvaluator {
       List<String> tableDefinitions,
       long maxMillis,
       CancellationToken cancellation) {
+    SourceCasts.checkNodeQuery(request.query().relation(), request.query().catalog());
     boolean readsCatalog = CatalogRewriter.mayReadCatalog(request.query());
     AnalyzedQuery query =
         readsCatalog

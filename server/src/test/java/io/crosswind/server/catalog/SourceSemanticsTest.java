@@ -10,12 +10,14 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries one node in front of sources that differ and change. Each test has its own tables. */
 class SourceSemanticsTest {
@@ -221,6 +223,91 @@ class SourceSemanticsTest {
             "SELECT pg_column_size(m.*) FROM a.memos m",
             "SELECT pg_column_compression((TABLE a.memos))")) {
       expectError(sql, "0A000", "need a plain column");
+    }
+  }
+
+  @Test
+  void clockOfAScanIsNotNullForUnmatchedRows() {
+    server.executeScript(
+        "a",
+        "CREATE VIEW offers WITH (security_barrier) AS SELECT 1 AS id, now() + '1 day' AS expires");
+    node.awaitTable("a.offers");
+    String join = "FROM generate_series(1, 4) n LEFT JOIN a.offers ON id = n AND expires > now()";
+    expectRows("SELECT count(*), count(id) " + join, "4|1");
+    for (String sql :
+        List.of("SELECT count(now()) %s", "SELECT count(*) %s WHERE now() > '2000-01-01'")) {
+      assertThat(node.query(sql.formatted(join))).matches("4|0A000 .*two times.*");
+    }
+  }
+
+  @Test
+  void userDefinedCastKeepsItsValueOrIsRefused() {
+    server.executeScript(
+        "a",
+        """
+        CREATE TYPE step AS ENUM ('new', 'void');
+        CREATE DOMAIN checked_step AS step;
+        CREATE FUNCTION format_step(step) RETURNS text IMMUTABLE LANGUAGE plpgsql AS
+          $$BEGIN RETURN format('%s-%s', 1 / ($1 IS DISTINCT FROM 'void')::int, $1); END$$;
+        CREATE CAST (step AS text) WITH FUNCTION format_step;
+        CREATE FUNCTION abbreviate_step(step) RETURNS bpchar IMMUTABLE LANGUAGE sql RETURN 'N'::bpchar;
+        CREATE CAST (step AS bpchar) WITH FUNCTION abbreviate_step;
+        CREATE TABLE tasks (id int, step step, checked checked_step);
+        INSERT INTO tasks VALUES (1, 'new', 'new'), (2, NULL, NULL), (3, 'void', NULL)
+        """);
+    node.awaitTable("a.tasks");
+    String suffix = " || to_char(id, 'FM9')";
+    expectRows("SELECT step::char(2)::text%s FROM a.tasks WHERE id = 1".formatted(suffix), "N1");
+    expectRows("SELECT checked::text%s FROM a.tasks WHERE id = 1".formatted(suffix), "1-new1");
+    expectRows("SELECT step%s IS NULL FROM a.tasks WHERE id = 2".formatted(suffix), "t");
+    expectRows("SELECT step::text%s FROM a.tasks WHERE id = 2".formatted(suffix), "1-2");
+    Map.of(
+            "SELECT count(step::text) FROM generate_series(1, 2) n LEFT JOIN a.tasks ON id = n AND id = 1 AND step::text = '1-new'",
+            "2",
+            "SELECT count(CASE WHEN to_char(id, 'FM9') < '3' THEN step::text END) FROM a.tasks",
+            "2",
+            "SELECT count(step::text) FILTER (WHERE to_char(id, 'FM9') < '3') FROM a.tasks",
+            "2",
+            "SELECT count(step::text) FROM a.tasks WHERE to_char(id, 'FM9') < '3'",
+            "2",
+            "SELECT enum_first(NULL::step)::text",
+            "1-new",
+            "SELECT enum_first(NULL::step)::checked_step::text",
+            "1-new")
+        .forEach((sql, expected) ->
+            assertions
+                .assertThat(node.query(sql))
+                .as(sql)
+                .matches(expected + "|0A000 .*user-defined cast.*"));
+    expectRows("SELECT enum_first(NULL::step), to_json(1)", "new|1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the private PostgreSQL runs the statement with the automatic cast",
+      withExceptions = AssertionError.class)
+  void updateOfATemporaryTableDoesNotIgnoreAUserDefinedCast() throws SQLException {
+    server.executeScript(
+        "a",
+        """
+        CREATE TYPE grade AS ENUM ('lo');
+        CREATE FUNCTION format_grade(grade) RETURNS text IMMUTABLE LANGUAGE sql RETURN 'Low';
+        CREATE CAST (grade AS text) WITH FUNCTION format_grade;
+        CREATE TABLE grades AS SELECT 'lo'::grade AS grade, '' AS label
+        """);
+    node.awaitTable("a.grades");
+    try (Connection connection = node.connect("preferQueryMode=simple");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE copied AS TABLE a.grades");
+      try {
+        statement.execute("UPDATE copied SET label = grade::text");
+        assertThat(TestCluster.queryRows(connection, "SELECT label FROM copied"))
+            .containsExactly("Low");
+      } catch (SQLException failure) {
+        if (!"0A000".equals(failure.getSQLState())) {
+          throw failure;
+        }
+      }
     }
   }
 

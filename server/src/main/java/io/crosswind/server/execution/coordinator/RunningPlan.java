@@ -205,6 +205,7 @@ final class RunningPlan {
               request.query().relation(),
               request.query().nextVariableId(),
               request.query().catalog()),
+          request.options(),
           entry.getAssumptions(request.query().catalog()).types());
     }
     if (!dispatcher.dispatchPlan(
