@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -16,7 +17,9 @@ import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.source.PartitionProof;
 import io.crosswind.server.source.SourceGateway;
@@ -24,14 +27,15 @@ import io.crosswind.server.source.SourceIdentity;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -157,17 +161,22 @@ public final class SourceProbe {
                   }
                   recentRequests.put(request, true);
                   unsentRequests.remove(request);
-                  CompletableFuture<Boolean> ping =
-                      CompletableFuture.supplyAsync(
-                          () -> !request.tables().isEmpty() && pingFromLiveNodes(request.server()),
-                          CompletableFuture.delayedExecutor(
-                              PING_DELAY.toMillis(),
-                              TimeUnit.MILLISECONDS,
-                              Thread::startVirtualThread));
+                  var pingStart = new CompletableFuture<Boolean>();
+                  if (!request.tables().isEmpty()) {
+                    var _ = Timeouts.completeOnTimeout(pingStart, true, PING_DELAY);
+                  }
+                  CompletableFuture<Set<String>> ping =
+                      pingStart.thenApplyAsync(
+                          _ -> listReachingNodes(request.server()), Thread::startVirtualThread);
                   try {
-                    return callGateway(request, ping);
+                    return callGateway(
+                        request,
+                        () -> {
+                          pingStart.complete(true);
+                          return ping.join();
+                        });
                   } finally {
-                    ping.cancel(false);
+                    pingStart.cancel(false);
                   }
                 },
                 Thread::startVirtualThread));
@@ -191,21 +200,33 @@ public final class SourceProbe {
     return responses.stream().anyMatch(response -> response.join().isReachable());
   }
 
-  private boolean pingFromLiveNodes(String server) {
-    List<CompletableFuture<Boolean>> answers =
-        membership.listNodes().stream()
-            .filter(node -> membership.isAlive(node.id()))
-            .map(node ->
-                exchange
-                    .call(node.id(), new PingRequest(server), Response.class, PING_TIMEOUT)
-                    .thenApply(Response::isReachable)
-                    .exceptionally(_ -> false))
-            .toList();
-    return answers.stream().anyMatch(CompletableFuture::join);
+  /** Returns the live nodes whose ping {@code server} answers. */
+  private Set<String> listReachingNodes(String server) {
+    Map<String, CompletableFuture<Boolean>> answers = new HashMap<>();
+    for (NodeConfig node : membership.listNodes()) {
+      if (membership.isAlive(node.id())) {
+        answers.put(
+            node.id(),
+            exchange
+                .call(node.id(), new PingRequest(server), Response.class, PING_TIMEOUT)
+                .thenApply(Response::isReachable)
+                .exceptionally(_ -> false));
+      }
+    }
+    return Set.copyOf(Maps.filterValues(answers, CompletableFuture::join).keySet());
+  }
+
+  /** Returns whether only the path from {@code gatewayNode} to {@code server} has failed. */
+  private boolean isGatewayCutOff(String gatewayNode, String server, Supplier<Set<String>> ping) {
+    if (membership.listNodes().size() == 1 || membership.isServerUnreachable(server)) {
+      return false;
+    }
+    Set<String> reachingNodes = ping.get();
+    return !reachingNodes.isEmpty() && !reachingNodes.contains(gatewayNode);
   }
 
   /** {@code ping} distinguishes a failed gateway from an outage that includes the server. */
-  private Response callGateway(Request request, CompletableFuture<Boolean> ping) {
+  private Response callGateway(Request request, Supplier<Set<String>> ping) {
     boolean isServerReachable = false;
     Optional<String> firstGateway = membership.findGateway(request.server());
     // One attempt counts for at most its timeout, so that a pause of this node does not end the
@@ -216,7 +237,7 @@ public final class SourceProbe {
       boolean hasGatewayFailed = currentGateway.isEmpty() || !currentGateway.equals(firstGateway);
       boolean isProofFailover = hasGatewayFailed && !request.tables().isEmpty();
       if (isProofFailover && waitNanos >= PROOF_FAILOVER_TIMEOUT.toNanos()) {
-        isServerReachable = ping.join();
+        isServerReachable = !ping.get().isEmpty();
       }
       Duration timeout = isProofFailover ? PROOF_FAILOVER_TIMEOUT : GATEWAY_TIMEOUT;
       Duration remaining =
@@ -238,7 +259,11 @@ public final class SourceProbe {
                   .handle((received, _) -> Optional.ofNullable(received))
                   .join());
       if (response.isPresent()) {
-        return response.get();
+        if (response.get().isReachable()
+            || !isGatewayCutOff(currentGateway.orElseThrow(), request.server(), ping)) {
+          return response.get();
+        }
+        isServerReachable = true;
       }
       Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
       // The time without a leader does not count, because only a leader replaces a gateway.

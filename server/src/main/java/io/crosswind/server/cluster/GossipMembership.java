@@ -344,6 +344,12 @@ final class GossipMembership implements Membership {
         .isPresent();
   }
 
+  @Override
+  public boolean isServerUnreachable(String server) {
+    return listStatuses().stream()
+        .noneMatch(status -> status.role().serverReachability().getOrDefault(server, true));
+  }
+
   GossipedTable<GatewayTable> getGateways() {
     return gateways;
   }

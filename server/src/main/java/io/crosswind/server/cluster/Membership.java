@@ -55,6 +55,11 @@ public interface Membership {
     return false;
   }
 
+  /** Returns whether every live node has failed its latest attempt to connect to {@code server}. */
+  default boolean isServerUnreachable(String server) {
+    return false;
+  }
+
   /** Returns a number that increases whenever the server's gateway changes. */
   long getGatewayEpoch(String server);
 

@@ -399,6 +399,30 @@ class CatalogServiceTest {
   }
 
   @Test
+  void proofIsAwaitedWhileOnlyItsGatewayCannotReachTheSource() throws Exception {
+    ClusterConfig config = createConfig("b", TABLES);
+    var driver = new PostgresDriver(_ -> null);
+    var isLinkCut = new AtomicBoolean(true);
+    SourceDriver isolatedDriver =
+        Reflection.newProxy(
+            SourceDriver.class,
+            (_, method, arguments) -> {
+              if (isLinkCut.get() && method.getReturnType() == ServerSession.class) {
+                throw new QueryException(SqlState.CONNECTION_FAILURE, "no route to host");
+              }
+              return isLinkCut.get() && method.getName().equals("pingServer")
+                  ? false
+                  : invokeMethod(method, driver, arguments);
+            });
+    startNode(config, "n0", new FakeMembership(config, "n0", "n0", 1), isolatedDriver);
+    CompletableFuture<SourceProbe.Response> response =
+        startNode(config, "n1").getSourceProbe().sendRequest(createStaleRequest(config));
+    Thread.sleep(4_000);
+    isLinkCut.set(false);
+    assertThat(response.get().change()).isNotNull();
+  }
+
+  @Test
   void proofOfAReachableSourceFailsWithoutAGateway() throws Exception {
     ClusterConfig config = createConfig("b", TABLES);
     SourceProbe probe =

@@ -15,18 +15,19 @@ final class DefinitionHash {
 
   /**
    * Defines {@code member}: the {@code pg_class} row {@code c}, its partitions and children, and
-   * the relations that views among them read. {@code link} is the version of the linking row.
+   * the relations that views among them read. {@code link} is the version of the linking row, and
+   * {@code is_child} whether that row is in {@code pg_inherits}.
    */
   static final String MEMBERS_SQL =
       """
-      WITH RECURSIVE member (id, link) AS (
-        SELECT c.oid, ''
+      WITH RECURSIVE member (id, link, is_child) AS (
+        SELECT c.oid, '', false
         UNION
         SELECT next.* FROM member, LATERAL (
-          SELECT inhrelid, xmin::text FROM pg_inherits WHERE inhparent = member.id
+          SELECT inhrelid, xmin::text, true FROM pg_inherits WHERE inhparent = member.id
             AND NOT inhdetachpending AND (SELECT relhassubclass FROM pg_class WHERE oid = member.id)
           UNION ALL
-          SELECT d.refobjid, r.xmin::text FROM pg_rewrite r
+          SELECT d.refobjid, r.xmin::text, false FROM pg_rewrite r
           JOIN pg_depend d ON d.classid = 'pg_rewrite'::regclass AND d.objid = r.oid
             AND d.refclassid = 'pg_class'::regclass
           WHERE r.ev_class = member.id AND r.rulename = '_RETURN'
@@ -65,15 +66,41 @@ final class DefinitionHash {
       """;
 
   /**
+   * The bounds of the partition {@code %s} and its ancestors, which PostgreSQL uses as constraints
+   * where a statement names it. Those of a default partition are its siblings'.
+   */
+  private static final String BOUNDS_SQL =
+      """
+      WITH RECURSIVE ancestry (child, parent) AS (
+        SELECT inhrelid, inhparent FROM pg_inherits WHERE inhrelid = %s
+        UNION
+        SELECT inhrelid, inhparent FROM ancestry JOIN pg_inherits ON inhrelid = parent)
+      SELECT ROW(parent, (SELECT relpartbound::text FROM pg_class WHERE oid = inhrelid))
+      FROM ancestry JOIN pg_inherits ON inhparent = parent
+      WHERE inhrelid = child OR child = (SELECT partdefid FROM pg_partitioned_table WHERE partrelid = parent)
+      ORDER BY inhrelid\
+      """;
+
+  /**
    * What the traits and the proof of partition values depend on. A new partition changes it only if
-   * the partition has its own constraint, or is the first one without.
+   * the partition has its own constraint, or is the first one without. A view's inputs are not
+   * interchangeable, so they have their IDs.
    */
   private static final String MEMBER_DEFINITIONS_SQL =
       MEMBERS_SQL
           + """
           SELECT DISTINCT (SELECT concat(relkind, relrowsecurity,
-              ARRAY(SELECT ROW(conname, convalidated, connoinherit, CASE WHEN conislocal THEN conbin::text END)
+              CASE WHEN NOT is_child AND member.id <> c.oid
+                THEN concat(member.id, CASE WHEN relispartition THEN ARRAY(%s) END) END,
+              ARRAY(SELECT ROW(conname, convalidated, connoinherit,
+                  CASE WHEN conislocal OR NOT is_child THEN concat(conbin::text, ARRAY(
+                    SELECT attname FROM pg_attribute WHERE attrelid = conrelid AND attnum = ANY (conkey)
+                    ORDER BY attnum)) END)
                 FROM pg_constraint WHERE conrelid = member.id AND contype = 'c' ORDER BY conname),
+              ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = member.id AND attnum > 0 AND attnotnull
+                  AND NOT EXISTS (SELECT FROM pg_constraint
+                    WHERE conrelid = attrelid AND contype = 'n' AND NOT convalidated AND conkey = ARRAY[attnum])
+                ORDER BY attname),
               ARRAY(SELECT xmin::text FROM pg_policy WHERE polrelid = member.id ORDER BY polname),
               (SELECT concat(r.xmin, ARRAY(
                   SELECT (SELECT xmin::text FROM pg_proc WHERE oid = refobjid) FROM pg_depend
@@ -86,7 +113,10 @@ final class DefinitionHash {
             FROM pg_class WHERE oid = member.id) COLLATE "C"
           FROM member ORDER BY 1\
           """
-              .formatted(ClockViews.CLOCK_NODE_REGEX, ClockViews.USED_OBJECTS_SQL);
+              .formatted(
+                  BOUNDS_SQL.formatted("member.id"),
+                  ClockViews.CLOCK_NODE_REGEX,
+                  ClockViews.USED_OBJECTS_SQL);
 
   /** The hash of the {@code pg_class} row {@code c}. */
   static final String SQL =
@@ -101,15 +131,17 @@ final class DefinitionHash {
 
   /**
    * {@link #SQL} over catalogs that lack the table's indexes, its columns outside {@code $3} and
-   * the constraints on only those.
+   * the constraints on only those. A view may rename its inputs' columns, so it keeps all of
+   * theirs.
    */
   private static final String DEPENDENCY_SQL =
       """
       SELECT coalesce((SELECT (
           WITH pg_attribute AS NOT MATERIALIZED (
-            SELECT * FROM pg_catalog.pg_attribute WHERE attrelid <> c.oid OR attname = ANY ($3::name[])
+            SELECT * FROM pg_catalog.pg_attribute WHERE attname = ANY ($3::name[]) OR (attrelid <> c.oid
+              AND (c.relkind = 'v' OR NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = attrelid)))
           ), pg_constraint AS NOT MATERIALIZED (
-            SELECT * FROM pg_catalog.pg_constraint WHERE contype <> 'p' AND (conkey IS NULL OR 0 = ANY (conkey)
+            SELECT * FROM pg_catalog.pg_constraint WHERE contype <> 'p' AND (c.relkind = 'v' OR conkey IS NULL OR 0 = ANY (conkey)
               OR conkey && ARRAY(SELECT attnum FROM pg_catalog.pg_attribute
                 WHERE attrelid = conrelid AND attname = ANY ($3::name[])))
           ), pg_index AS NOT MATERIALIZED (SELECT * FROM pg_catalog.pg_index WHERE false)
@@ -128,7 +160,8 @@ final class DefinitionHash {
 
   private static String formatHash(String membersSql) {
     return """
-    hashtextextended(concat(c.relkind, c.relhassubclass, c.relrowsecurity, ARRAY(
+    hashtextextended(concat(c.relkind, c.relhassubclass, c.relrowsecurity, c.relispartition,
+      CASE WHEN c.relispartition THEN ARRAY(%s) END, ARRAY(
         SELECT ROW(attnum, attname, atttypid, atttypmod, attnotnull, attcollation, attgenerated,
           CASE WHEN attcollation > 100 THEN attcollation::regcollation END,
           CASE WHEN atttypid IN (790, 791) THEN %s END)
@@ -142,6 +175,7 @@ final class DefinitionHash {
       ARRAY(%s), (%s),
       %s), 0)\
     """
-        .formatted(MONEY_SAMPLE_SQL, TYPES_SQL, DATABASE_SQL, membersSql);
+        .formatted(
+            BOUNDS_SQL.formatted("c.oid"), MONEY_SAMPLE_SQL, TYPES_SQL, DATABASE_SQL, membersSql);
   }
 }

@@ -69,15 +69,6 @@ record PostgresTableInspector(
       LIMIT 1\
       """;
 
-  /** A partitioned table without partitions has no rows, whatever its constraints. */
-  private static final String EMPTY_PARENT_SQL =
-      "SELECT FROM pg_class c WHERE c.oid = $1::regclass AND EXISTS ("
-          + DefinitionHash.MEMBERS_SQL
-          + """
-          SELECT FROM member JOIN pg_class m ON m.oid = id WHERE m.relkind = 'p'
-            AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhparent = id))\
-          """;
-
   @Override
   public long readDefinitionHash() {
     TableState state =
@@ -122,14 +113,18 @@ record PostgresTableInspector(
   }
 
   /**
-   * PostgreSQL's constraint exclusion is the prover. Partition bounds do not count, because
-   * attaching a partition is routine.
+   * PostgreSQL's constraint exclusion is the prover. The bounds of the table's own partitions do
+   * not count, because attaching one is routine. A table that can have no row, as under a policy
+   * that denies the role, would prove any values.
    */
   @Override
   public boolean hasProvenValues(String expression, List<String> values, String timeZone) {
-    String tableName = SqlText.quoteTableName(table);
-    return isRefuted("NOT (" + PartitionGuard.formatCondition(expression, values) + ")", timeZone)
-        && executeCommands(Command.of(EMPTY_PARENT_SQL, tableName)).batches().isEmpty();
+    String condition = PartitionGuard.formatCondition(expression, values);
+    return isRefuted("NOT (" + condition + ")", timeZone)
+        && !isRefuted(condition, timeZone)
+        && executeCommands(UnhashedProofInputs.createCommand(table, expression))
+            .batches()
+            .isEmpty();
   }
 
   @Override

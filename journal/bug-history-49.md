@@ -1,0 +1,15 @@
+# history-49: a gateway's cut link counted as its source's outage
+
+**Found by** an independent test of the proofs.
+
+**Symptom.** For about a second after only the gateway had lost its link, a dropped constraint still skipped the partition.
+
+**Cause.** The other nodes pinged the server only if the gateway did not answer. Its answer that the server was unreachable was final.
+
+**Fix.** That answer stands only if the gateway's own ping is answered, or no other node's is. Otherwise the query waits for the successor. The pings are omitted once every node has reported the server unreachable. `skip_unreachable_partitions` uses the same decision.
+
+**Open.** From the code, a server that rejects only its gateway's login keeps its proof until the gateway has moved.
+
+**Test.** `CatalogServiceTest.proofIsAwaitedWhileOnlyItsGatewayCannotReachTheSource`, which failed without the fix.
+
+**Cost.** In the first seconds of an outage, a query that skips the source can wait 2 s more. With a cut link, the tester's queries took 7.2 s instead of 3.9 s.
