@@ -14,6 +14,7 @@ import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.server.execution.worker.WorkerReport;
 import io.crosswind.server.query.AnalyzedQuery;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -32,6 +33,10 @@ final class FailureRecovery {
   private final RetryBudget retryBudget;
   private final CoordinatorServices services;
   private boolean hasLostNode;
+
+  /** The servers that accepted a statement and then failed it transiently, in that order. */
+  private final Set<String> retriableServers = new LinkedHashSet<>();
+
   private boolean hasFailedGuard;
   private @Nullable QueryError unrecoveredError;
   private @Nullable String changedSource;
@@ -254,6 +259,27 @@ final class FailureRecovery {
     if (entry.stage.site() instanceof Site.Server server
         && !error.sqlState().equals(WorkerReport.SNAPSHOT_RELEASED)) {
       graph.excludeServer(server.server());
+      retriableServers.remove(server.server());
+      includeOldestRetriableServer(server.source());
+      if (error.kind() == QueryError.Kind.TRANSIENT && !error.sqlState().startsWith("08")) {
+        retriableServers.add(server.server());
+      }
+    }
+  }
+
+  /** Makes retries alternate between the servers of {@code source} once all of them have failed. */
+  private void includeOldestRetriableServer(String source) {
+    CostModel costModel = services.telemetry().getCostModel();
+    List<String> servers =
+        costModel.listServers(source).stream()
+            .filter(costModel::isReachable)
+            .map(Site.Server::server)
+            .toList();
+    if (graph.getProgress(System.nanoTime()).excludedServers().containsAll(servers)) {
+      retriableServers.stream()
+          .filter(servers::contains)
+          .findFirst()
+          .ifPresent(graph::includeServer);
     }
   }
 

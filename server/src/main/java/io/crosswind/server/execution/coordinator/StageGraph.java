@@ -231,6 +231,10 @@ final class StageGraph {
     excludedServers.add(server);
   }
 
+  void includeServer(String server) {
+    excludedServers.remove(server);
+  }
+
   /** Returns whether the current plan cannot finish without {@code node}. */
   boolean isNodeNeeded(String node) {
     return listNeededStreams(resultStreams, planEntries).stream()
