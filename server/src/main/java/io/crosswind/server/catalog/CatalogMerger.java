@@ -36,9 +36,18 @@ final class CatalogMerger {
 
   private CatalogMerger() {}
 
-  /** No imported type gets one of {@code savedViewNames}. */
+  /**
+   * Returns the catalog of {@code config}.
+   *
+   * @param savedViewNames no imported type gets one of these
+   * @param decidedLocale an earlier default locale that no missing source could change. Sources
+   *     that have been added since affect it only from their first import.
+   */
   static Catalog mergeCatalog(
-      ClusterConfig config, Map<String, SourceState> sourceStates, Set<TableName> savedViewNames) {
+      ClusterConfig config,
+      Map<String, SourceState> sourceStates,
+      Set<TableName> savedViewNames,
+      @Nullable DatabaseLocale decidedLocale) {
     Map<String, SourceState> states = new HashMap<>();
     sourceStates.forEach((source, state) ->
         states.put(source, state.applySamples().markMappedTables(config, source)));
@@ -91,7 +100,9 @@ final class CatalogMerger {
           createProfile(name, requireNonNull(identities.get(name)), schemas.get(name), locale));
     }
     var pendingImports =
-        new PendingImports(Locales.listDecidingSources(config, schemas), pendingSourcesByTable);
+        new PendingImports(
+            locale.equals(decidedLocale) ? List.of() : Locales.listDecidingSources(config, schemas),
+            pendingSourcesByTable);
     List<Object> definitions =
         List.of(
             pendingImports,

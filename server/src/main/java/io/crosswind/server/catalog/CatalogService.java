@@ -10,6 +10,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.UserType;
@@ -85,6 +86,8 @@ public final class CatalogService implements AutoCloseable {
   /** The result of {@link #findConflictingViewNames} with which {@link #catalog} was merged. */
   private Set<TableName> reservedViewNames = Set.of();
 
+  private @Nullable DatabaseLocale decidedLocale;
+
   /** The sources whose schema or error is part of {@link #catalog}. */
   private volatile Set<String> mergedSources;
 
@@ -136,7 +139,8 @@ public final class CatalogService implements AutoCloseable {
     for (SourceConfig source : config.sources()) {
       store.loadState(source.name()).ifPresent(state -> states.put(source.name(), state));
     }
-    catalog = CatalogMerger.mergeCatalog(config, states, reservedViewNames);
+    decidedLocale = store.loadDecidedLocale().orElse(null);
+    catalog = CatalogMerger.mergeCatalog(config, states, reservedViewNames, decidedLocale);
     mergedSources = listKnownSources(states);
     exchange.registerHandler(Announcement.class, this::receiveAnnouncement);
     exchange.registerCallHandler(StateRequest.class, (_, request) -> serveState(request));
@@ -379,7 +383,12 @@ public final class CatalogService implements AutoCloseable {
     Set<TableName> viewNames = findConflictingViewNames(currentStates);
     if (wasStale || !viewNames.equals(reservedViewNames)) {
       reservedViewNames = viewNames;
-      Catalog merged = CatalogMerger.mergeCatalog(config, currentStates, viewNames);
+      Catalog merged = CatalogMerger.mergeCatalog(config, currentStates, viewNames, decidedLocale);
+      if (merged.pendingImports().localeSources().isEmpty()
+          && !merged.locale().equals(decidedLocale)) {
+        decidedLocale = merged.locale();
+        store.saveDecidedLocale(decidedLocale);
+      }
       try {
         listeners.forEach(listener -> listener.accept(merged));
       } catch (RuntimeException failure) {

@@ -2,6 +2,7 @@ package io.crosswind.server.catalog;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.TableName;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,6 +36,8 @@ final class StateStore {
 
   private static final String VERSION_1_SUFFIX = ".v1.json";
 
+  private static final String LOCALE_FILE = "default-locale-v1.json";
+
   private final Path directory;
 
   /** Unlike the cache in {@link #directory}, bindings cannot be imported again. */
@@ -57,6 +60,22 @@ final class StateStore {
                 .map(bindings -> SourceState.create(null, bindings, List.of(), null, List.of())))
         .or(() -> readFile(directory.resolve(source + VERSION_2_SUFFIX), SourceState.class))
         .or(() -> loadVersion1State(source));
+  }
+
+  /** Returns the last default locale that no missing source could change. */
+  Optional<DatabaseLocale> loadDecidedLocale() {
+    return readFile(bindingsDirectory.resolve(LOCALE_FILE), DatabaseLocale.class);
+  }
+
+  synchronized void saveDecidedLocale(DatabaseLocale locale) {
+    if (isClosed) {
+      return;
+    }
+    try {
+      writeFile(bindingsDirectory, LOCALE_FILE, locale);
+    } catch (IOException failure) {
+      LOGGER.warn("cannot store the default locale: {}", failure.toString());
+    }
   }
 
   private static <T> Optional<T> readFile(Path file, Class<T> type) {

@@ -32,6 +32,7 @@ final class TypeInstaller {
   private static final String COLLATION_PREFIX = "CREATE COLLATION ";
 
   private final LocalServer server;
+  private final TypeOids typeOids = new TypeOids();
 
   /** By kind and name, such as {@code TYPE public.state}, in dependency order. */
   private final Map<String, UserType> installed = new LinkedHashMap<>();
@@ -104,7 +105,7 @@ final class TypeInstaller {
     } else {
       server.executeScriptAsOwner(object.definition());
     }
-    TypeOids.assignOids(server, object);
+    typeOids.assignOids(server, object);
   }
 
   /** Returns why a type or collation that {@code definition} uses could not be created. */

@@ -1,6 +1,9 @@
 package io.crosswind.server.local;
 
 import io.crosswind.planner.schema.UserType;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Gives imported types the same OIDs on every node and after every restart, because drivers cache
@@ -54,14 +57,30 @@ final class TypeOids {
       END $$\
       """;
 
-  private TypeOids() {}
+  /** By the name of each type that has been renumbered. */
+  private final Map<String, Integer> salts = new HashMap<>();
 
   /** Renumbers the types that the definition of {@code type} has just created. */
-  static void assignOids(LocalServer server, UserType type) {
-    // An enum keeps its OID when its labels change. Any other new definition needs a new codec.
-    server.executeAsOwner(
-        SCRIPT.replace(
-            "{salt}",
-            Integer.toString(type.labels().isEmpty() ? type.definition().hashCode() : 0)));
+  void assignOids(LocalServer server, UserType type) {
+    int salt = computeSalt(type);
+    salts.put(type.name(), salt);
+    server.executeAsOwner(SCRIPT.replace("{salt}", Integer.toString(salt)));
+  }
+
+  /**
+   * An enum keeps its OID when its labels change. Any other type needs a new OID when it or one of
+   * its parts is redefined, because drivers and backends cache its structure under the old one.
+   */
+  private int computeSalt(UserType type) {
+    if (!type.labels().isEmpty()) {
+      return 0;
+    }
+    return type.definition().hashCode()
+        + salts.entrySet().stream()
+            .filter(part ->
+                !part.getKey().equals(type.name())
+                    && TypeInstaller.mentionsAny(type.definition(), Set.of(part.getKey())))
+            .mapToInt(part -> 31 * part.getValue())
+            .sum();
   }
 }

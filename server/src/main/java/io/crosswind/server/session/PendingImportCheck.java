@@ -21,13 +21,34 @@ import io.crosswind.server.query.AnalyzedQuery;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /** Refuses a query whose answer can change with the first import of a source. */
 final class PendingImportCheck {
   /** For an integer, these resolve to another function than for a {@code numeric}. */
   private static final Set<String> OVERLOADED_FUNCTIONS =
-      Set.of("sqrt", "exp", "ln", "log", "log10", "pow", "power", "^", "pg_typeof");
+      Set.of(
+          "sqrt",
+          "exp",
+          "ln",
+          "log",
+          "log10",
+          "pow",
+          "power",
+          "^",
+          "round",
+          "trunc",
+          "ceil",
+          "ceiling",
+          "floor",
+          "sign",
+          "width_bucket",
+          "pg_typeof");
+
+  /** These only count or select values, so their result widens as their argument does. */
+  private static final Set<String> SELECTING_FUNCTIONS =
+      Set.of("count", "min", "max", "first_value", "last_value", "nth_value", "lag", "lead");
 
   private PendingImportCheck() {}
 
@@ -60,14 +81,34 @@ final class PendingImportCheck {
   private static boolean dependsOnWidening(Relation query, TableName table) {
     Set<Variable> variables = findWidenableVariables(query, table);
     Predicate<Scalar> isReal =
-        scalar -> scalar.type().name().equals("real") && mayWiden(scalar, variables);
+        scalar ->
+            Types.getElementType(scalar.type()).name().equals("real")
+                && mayWiden(scalar, variables);
+
+    BiPredicate<Routine, List<Scalar>> computesWithReal =
+        (routine, arguments) ->
+            !SELECTING_FUNCTIONS.contains(routine.name()) && arguments.stream().anyMatch(isReal);
 
     return query.columns().stream().anyMatch(isReal)
+        || Relations.contains(
+            query,
+            operator ->
+                switch (operator) {
+                  case Relation.Aggregate aggregate ->
+                      aggregate.calls().stream()
+                          .anyMatch(
+                              call -> computesWithReal.test(call.routine(), call.arguments()));
+                  case Relation.Window window ->
+                      window.calls().stream()
+                          .anyMatch(
+                              call -> computesWithReal.test(call.routine(), call.arguments()));
+                  default -> false;
+                })
         || Relations.containsScalar(
             query,
             scalar -> {
               List<Scalar> operands = Scalars.listOperands(scalar);
-              if (!isCast(scalar) && operands.stream().anyMatch(isReal)) {
+              if (!isCastToDouble(scalar) && operands.stream().anyMatch(isReal)) {
                 return true;
               }
               return scalar instanceof Call call
@@ -116,7 +157,9 @@ final class PendingImportCheck {
                     .anyMatch(operand -> mayWiden(operand, variables)));
   }
 
-  private static boolean isCast(Scalar scalar) {
-    return scalar instanceof Call call && call.routine().syntax() == Routine.Syntax.CAST;
+  private static boolean isCastToDouble(Scalar scalar) {
+    return scalar instanceof Call call
+        && call.routine().syntax() == Routine.Syntax.CAST
+        && Types.getElementType(call.type()).name().equals("double precision");
   }
 }

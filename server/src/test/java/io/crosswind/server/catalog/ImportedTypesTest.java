@@ -84,4 +84,24 @@ class ImportedTypesTest {
         .isEqualTo("\"status#2\"|Oslo");
     assertThat(node.query("SELECT * FROM status, address")).isEqualTo("1|1");
   }
+
+  @Test
+  void domainFollowsAChangeOfItsCompositeType() {
+    server.executeScript(
+        "a",
+        """
+        CREATE TYPE coordinates AS (x int, y int); CREATE DOMAIN location AS coordinates;
+        CREATE TABLE trips AS SELECT '(1,2)'::location AS origin
+        """);
+    node.awaitTable("a.trips");
+    String sql =
+        "SELECT to_json(origin) FROM a.trips, b.days WHERE random() < 2 ORDER BY origin, day";
+    String oidSql = "SELECT 'location'::regtype::oid";
+    assertThat(node.query(sql)).isEqualTo("{\"x\":1,\"y\":2}");
+    String earlierOid = node.query(oidSql);
+
+    server.executeScript("a", "ALTER TYPE coordinates ADD ATTRIBUTE z int");
+    assertThat(node.query(sql)).isEqualTo("{\"x\":1,\"y\":2,\"z\":null}");
+    assertThat(node.query(oidSql)).isNotEqualTo(earlierOid);
+  }
 }
