@@ -9,8 +9,9 @@ BY.
 
 **Fix.** A volatile key is reused only after a sort, or after a window that PostgreSQL evaluates. The first fix asked only whether the parent
 query names the window's result, which was wrong below another subquery, a join, UNION ALL, EXISTS or a view. The translation now leaves a
-placeholder, which `VolatileWindowKeys` resolves on the whole query by PostgreSQL's rules for unused outputs. A use that only constant folding
-or join removal deletes in PostgreSQL still counts; those depend on its plan.
+placeholder, which `VolatileWindowKeys` resolves on the whole query by PostgreSQL's rules for unused outputs. A later test found that a use
+in `n > 0 OR true` still counted (optimizer-33), so constants are now folded first. A use that only PostgreSQL's join removal, or its folding of
+a call that the planner cannot evaluate, deletes still counts; those depend on its plan.
 
 **Test.** `CasesTest` with `cases/volatility.sql` and `cases/volatile-window-keys.sql`.
 

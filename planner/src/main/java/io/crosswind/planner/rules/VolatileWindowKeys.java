@@ -52,11 +52,13 @@ public final class VolatileWindowKeys {
     if (!Relations.containsScalar(query, VolatileWindowKeys::isReference)) {
       return query;
     }
+    // PostgreSQL folds constants before it looks for unused outputs.
+    Relation simplified = ExpressionSimplifier.simplifyExpressions(query);
     var keys = new VolatileWindowKeys();
     keys.used.addAll(query.columns());
     for (int previousCount = -1; previousCount < keys.used.size(); ) {
       previousCount = keys.used.size();
-      Relations.visit(query, keys::markUses);
+      Relations.visit(simplified, keys::markUses);
     }
     return Relations.rewriteScalars(query, keys::resolveReference);
   }

@@ -23,3 +23,7 @@ SELECT count(*) FROM (SELECT random() x, random() y, rank() OVER (ORDER BY rando
 
 -- The same holds without a source table.
 SELECT count(*) FROM (SELECT * FROM (SELECT id, gen_random_uuid() x, gen_random_uuid() y, row_number() OVER (ORDER BY gen_random_uuid()) n FROM generate_series(1, 3) id) s) t WHERE x = y;
+
+-- A condition that is always true does not use the window.
+SELECT count(*) FROM (SELECT random() x, random() y, rank() OVER (ORDER BY random()) n FROM people) s WHERE x = y AND (n > 0 OR true);
+SELECT count(*) FILTER (WHERE x = y), sum(CASE WHEN false THEN n END) FROM (SELECT random() x, random() y, rank() OVER (ORDER BY random()) n FROM people) s;
