@@ -5,7 +5,7 @@ The leads come from an independent test of execution, a review of its finds' cau
 | Lead | Verdict | Check |
 |---|---|---|
 | An underestimated `EXISTS` runs for over 30 s under a forced plan | Speed only, under a test setting. One such query was exact under the chosen plan; forced plans were not tried. bug-K33.md has the related timeouts. | Run |
-| A key summary fails with 53200 while a window holds the budget | It now falls back to the overhead budget (`growRequired`) | Read |
+| A key summary fails with 53200 while a window holds the budget | Reproduced in a similar form, and fixed for small state: bug-engine-lead-required-memory.md | Run |
 | A spilled aggregate's state fails with 53200 after rows have left | Still possible for states that keep their values. The query then fails; no row is wrong. Not reproduced by the `memory` generator. | Read |
 | Retries hide Java's errors for `interval * integer` and extreme timestamp differences | The difference now wraps as in version 15. The `special_values` generator has both, and counts a retry as a difference. | Run |
 | NULLs count as one byte in a sort's working set | Fixed: bug-engine-13.md | Read |

@@ -10,6 +10,9 @@ public final class MemoryReservation implements AutoCloseable {
   /** Counts as overhead, so that an operator makes progress while others hold the whole budget. */
   private static final long FREE_BYTE_COUNT = 1 << 20;
 
+  /** Required state up to this size is smaller than a stage's buffers, and counts in no budget. */
+  private static final long MAX_UNCOUNTED_BYTE_COUNT = 64 << 10;
+
   /** Keeps an operator's arrays within Java's limit on their length. */
   private static final long MAX_BYTE_COUNT = Integer.MAX_VALUE;
 
@@ -25,6 +28,7 @@ public final class MemoryReservation implements AutoCloseable {
   private long grantedByteCount;
   private long chargedByteCount;
   private long overheadByteCount;
+  private long uncountedByteCount;
 
   public MemoryReservation(SpoolFactory budgets, String user, ForcedSpills forcedSpills) {
     budget = budgets.getOperatorBudget(user);
@@ -80,7 +84,9 @@ public final class MemoryReservation implements AutoCloseable {
 
   /** Adds memory for state that can neither spill nor move to PostgreSQL, from either budget. */
   public synchronized void growRequired(long byteCount) {
-    if (!tryReserve(byteCount, 1)) {
+    if (uncountedByteCount + byteCount <= MAX_UNCOUNTED_BYTE_COUNT) {
+      uncountedByteCount += byteCount;
+    } else if (!tryReserve(byteCount, 1)) {
       growOverhead(byteCount);
     }
   }
@@ -107,6 +113,7 @@ public final class MemoryReservation implements AutoCloseable {
     grantedByteCount = 0;
     chargedByteCount = 0;
     overheadByteCount = 0;
+    uncountedByteCount = 0;
   }
 
   @Override
