@@ -45,10 +45,16 @@ final class ResultReader implements BatchSource {
 
   @Override
   public @Nullable Batch readBatch() {
-    if (source == null) {
-      source = openCurrent(this::tryOpenResult);
+    try {
+      if (source == null) {
+        source = openCurrent(this::tryOpenResult);
+      }
+      return source.readBatch();
+    } catch (QueryException failure) {
+      // A failed execution cancels its reader with the cause, and then closes its spools.
+      readerCancellation.throwIfCancelled();
+      throw failure;
     }
-    return source.readBatch();
   }
 
   private @Nullable BatchSource tryOpenResult(ResultView view) {

@@ -1,0 +1,67 @@
+package io.crosswind.server.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.server.postgres.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A failed execution closes its spools while the client's thread may be reading them. */
+class StageErrorTest {
+  private static final int CONNECTION_COUNT = 12;
+  private static final int QUERY_COUNT_PER_CONNECTION = 150;
+
+  @Test
+  void clientReceivesTheErrorOfTheFailedStage(@TempDir Path directory) throws IOException {
+    try (var server = new TestPostgres(TestNode.openDirectory(directory).resolve("source"))) {
+      server.executeScript("postgres", "CREATE DATABASE a");
+      server.executeScript("a", "CREATE TABLE divisors AS SELECT 0 AS value");
+      try (var node =
+          new TestNode(
+              directory.resolve("node"),
+              server,
+              List.of("a"),
+              "limits: {max_queue_ms: 600000}\n")) {
+        node.awaitTable("a.divisors");
+        List<CompletableFuture<Set<String>>> clients =
+            Stream.generate(() ->
+                    CompletableFuture.supplyAsync(
+                        () -> collectSqlStates(node), Thread::startVirtualThread))
+                .limit(CONNECTION_COUNT)
+                .toList();
+        // Class 53 is a refusal before the query starts, which a loaded machine may cause.
+        assertThat(clients)
+            .flatMap(CompletableFuture::join)
+            .contains("22012")
+            .allMatch(state -> state.matches("22012|53..."));
+      }
+    }
+  }
+
+  private static Set<String> collectSqlStates(TestNode node) {
+    Set<String> sqlStates = new HashSet<>();
+    try (Connection connection = node.connect("preferQueryMode=simple");
+        var statement = connection.createStatement()) {
+      for (int index = 0; index < QUERY_COUNT_PER_CONNECTION; index++) {
+        try {
+          statement.execute("SELECT 1 / value FROM a.divisors");
+          sqlStates.add("00000");
+        } catch (SQLException failure) {
+          sqlStates.add(failure.getSQLState());
+        }
+      }
+    } catch (SQLException failure) {
+      throw new IllegalStateException(failure);
+    }
+    return sqlStates;
+  }
+}
