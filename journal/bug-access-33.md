@@ -1,4 +1,4 @@
-# access-33, access-37, operations-62, operations-64: access to a result of 0.2.0 depended on the current views
+# access-33, access-37, access-40, operations-62, operations-64: access to a result of 0.2.0 depended on the current views
 
 **Found by** an independent test of the operator's tools.
 
@@ -10,7 +10,8 @@
 A second independent test broke it both ways. A grant on a filtering view opened a result of the whole table (access-37), and the text search
 refused results of unchanged granted views (operations-64).
 
-**Fix.** The analysis alone decides if the SQL names only tables, granted views and saved views of 0.2.0. With another configured view, each table of
+**Fix.** The analysis alone decides if the SQL names only tables and granted views. With another configured view, or a saved one of 0.2.0
+(access-40, which only the tester's script checks), each table of
 the stages must be readable or be one of the analysis. If a name is gone, or a view was saved since the upgrade, each must be readable by its own
 grant. If the stages then name no table of a source, all its views must be.
 

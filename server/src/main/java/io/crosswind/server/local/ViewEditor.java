@@ -36,12 +36,27 @@ import org.jspecify.annotations.Nullable;
 record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings) {
   static final String INVALID_TABLE_DEFINITION = "42P16";
 
+  /** A column's type. A comment has a hash of its parts, which may change while the name stays. */
+  private static final String TYPE_SQL =
+      """
+      format_type(atttypid, atttypmod) || CASE WHEN atttypid < 16384 THEN '' ELSE (
+        WITH RECURSIVE part (name, id, modifier) AS (
+          SELECT '', atttypid, -1
+          UNION SELECT member.* FROM part JOIN pg_type t ON t.oid = id, LATERAL (
+            SELECT '', greatest(typelem, typbasetype), typtypmod
+            UNION ALL SELECT a.attname::text COLLATE "default", a.atttypid, a.atttypmod FROM pg_attribute a WHERE a.attrelid = typrelid AND a.attnum > 0 AND NOT a.attisdropped
+            UNION ALL SELECT '', rngsubtype, -1 FROM pg_range WHERE id IN (rngtypid, rngmultitypid)) AS member)
+        SELECT ' /* ' || md5(string_agg(line, ',' ORDER BY line COLLATE "C")) || ' */'
+        FROM part, concat(name, ' ', format_type(id, modifier)) AS line) END\
+      """;
+
   private static final String COLUMNS_SQL =
       """
-      SELECT attname, format_type(atttypid, atttypmod), coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation, ''),
+      SELECT attname, %s, coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation, ''),
         EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND indisprimary AND attnum = ANY (indkey))
       FROM pg_attribute WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped ORDER BY attnum\
-      """;
+      """
+          .formatted(TYPE_SQL);
 
   /** A view also depends on a relation whose row type it uses. */
   private static final String INPUTS_SQL =
@@ -56,11 +71,12 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
 
   private static final String READ_TYPES_SQL =
       """
-      SELECT DISTINCT attname, format_type(atttypid, atttypmod)
+      SELECT DISTINCT attname, %s
       FROM pg_rewrite r JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid
         JOIN pg_attribute ON refclassid = 'pg_class'::regclass AND attrelid = refobjid AND attnum = refobjsubid
       WHERE ev_class = $1::regclass AND attrelid = $2::regclass\
-      """;
+      """
+          .formatted(TYPE_SQL);
 
   record InputColumn(String name, String type, String collateClause, boolean isKey) {
     String formatDefinition() {
@@ -179,6 +195,7 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
     List<String> statements = new ArrayList<>();
     List<String> alterations = new ArrayList<>();
     List<ViewDefinition.Input> changedInputs = new ArrayList<>();
+    boolean hasReorderedColumns = false;
     for (ViewDefinition.Input input : view.inputs()) {
       List<InputColumn> columns = readColumns(input.name());
       if (columns.isEmpty() || listNames(columns).equals(input.columns())) {
@@ -191,8 +208,15 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
             "the columns of %s have changed; replace the view".formatted(table));
       }
       List<String> recordedNames = new ArrayList<>(input.columns());
-      if (!mayHaveAliasList(typedSql)) {
+      if (!mayHaveAliasList(typedSql) && !hasRowConstant(typedSql, input.name())) {
         recordedNames.sort(Comparator.comparingInt(listNames(columns)::indexOf));
+        // A column can be added only at the end, but a renamed one keeps its position.
+        List<InputColumn> reordered =
+            columns.stream()
+                .sorted(Comparator.comparing(column -> !recordedNames.contains(column.name())))
+                .toList();
+        hasReorderedColumns |= !reordered.equals(columns);
+        columns = reordered;
       }
       statements.addAll(formatReplacement(table, statements.size(), recordedNames, columns));
       changedInputs.add(input);
@@ -213,6 +237,11 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
       sql = deparseView("pg_temp.crosswind_adapted");
     }
     connection.execute("ROLLBACK TO adaptation");
+    if (hasReorderedColumns && mayHaveAliasList(sql)) {
+      throw new QueryException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "a new column makes one of its names ambiguous; replace the view");
+    }
     return sql;
   }
 
@@ -246,13 +275,16 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
 
   /** Returns the relations that the view {@code name} depends on, with their current columns. */
   List<ViewDefinition.Input> readInputs(String name) {
-    return queryCatalog(
-            INPUTS_SQL, SqlText.quoteTableName(qualifyName(name)), LocalServer.SCHEMA_ROLE)
-        .stream()
-        .map(row -> new TableName(row.getString(0), row.getString(1)))
+    return listInputNames(SqlText.quoteTableName(qualifyName(name))).stream()
         .map(input ->
             new ViewDefinition.Input(
                 input, listNames(readColumns(input)), readColumnTypes(name, input)))
+        .toList();
+  }
+
+  List<TableName> listInputNames(String quotedViewName) {
+    return queryCatalog(INPUTS_SQL, quotedViewName, LocalServer.SCHEMA_ROLE).stream()
+        .map(row -> new TableName(row.getString(0), row.getString(1)))
         .toList();
   }
 
@@ -333,6 +365,17 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
             tokens.get(index).matches("(")
                 && isName.test(tokens.get(index - 1))
                 && (tokens.get(index - 2).matches(")") || isName.test(tokens.get(index - 2))));
+  }
+
+  /** Returns whether {@code sql} casts anything but a whole row to the type of {@code table}. */
+  private static boolean hasRowConstant(String sql, TableName table) {
+    List<SqlToken> tokens = SqlLexer.tokenizeSql(sql);
+    return IntStream.range(5, tokens.size())
+        .anyMatch(index ->
+            tokens.get(index).value().equals(table.name())
+                && tokens.get(index - 2).value().equals(table.schema())
+                && tokens.get(index - 3).matches(":")
+                && !tokens.get(index - 5).matches("*"));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.crosswind.server.local;
 
+import com.google.common.collect.Lists;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
@@ -32,8 +33,8 @@ record ViewRetyper(ViewEditor editor, ViewDefinition view) {
       }
       return view.sql();
     }
-    // The client's text has unqualified names, and may have a relative time such as 'today'.
-    if (!deparseOrigin(origin, /* usesRecordedTypes= */ true).equals(view.sql())) {
+    if (AnalysisCache.mayHaveRelativeTime(origin.sql())
+        && !deparseOrigin(origin, /* usesRecordedTypes= */ true).equals(view.sql())) {
       throw createReplacementError();
     }
     return deparseOrigin(origin, /* usesRecordedTypes= */ false);
@@ -66,9 +67,12 @@ record ViewRetyper(ViewEditor editor, ViewDefinition view) {
             "CREATE TEMPORARY VIEW crosswind_retyped %s AS %s"
                 .formatted(ViewEditor.formatColumnList(origin.columns()), origin.sql())));
     String sql = editor.deparseView("pg_temp.crosswind_retyped");
-    if (!editor
-        .listResolvedNames(sql, editor.defaultSettings())
-        .equals(editor.listResolvedNames(origin.sql(), settings))) {
+    // The client's text has unqualified names, which may now resolve to other relations.
+    if (!Lists.transform(view.inputs(), ViewDefinition.Input::name)
+            .containsAll(editor.listInputNames("pg_temp.crosswind_retyped"))
+        || !editor
+            .listResolvedNames(sql, editor.defaultSettings())
+            .equals(editor.listResolvedNames(origin.sql(), settings))) {
       throw createReplacementError();
     }
     editor.connection().execute("ROLLBACK TO retyping");

@@ -10,50 +10,60 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Reads what an invalid users file still allows, so that an error does not delay a revocation. */
 final class InvalidUsersFile {
-  /** Matches before each top-level key and each entry of a list of users, groups or removals. */
-  private static final Pattern BLOCK_START =
-      Pattern.compile(
-          "(?m)^(?=(version|groups|users|removed|known_names|uncounted_removals):"
-              + "| *- +(\\{|name\\b))");
+  private static final String ENTRY_START = "[ \\t]*- +(\\{|[a-z]+:|name\\b)";
+
+  /** An entry of a list of users, groups or removals, up to the next entry or top-level key. */
+  private static final Pattern ENTRY =
+      Pattern.compile("(?ms)^%1$s.*?(?=^%1$s|^[a-z_]+:|\\z)".formatted(ENTRY_START));
+
+  private static final Pattern USER_KEY = Pattern.compile("\\b(password|admin):");
 
   private InvalidUsersFile() {}
 
-  /**
-   * Returns the readable entries of {@code text}; empty if it has none. Of an entry with a YAML
-   * syntax error, only the lines that {@code validText} has too are read.
-   */
-  static Optional<List<AccountLimit>> readLimits(
-      Path file, String text, String validText, Set<String> sourceNames) {
-    Set<String> validLines = validText.lines().collect(Collectors.toSet());
-    Supplier<String> repairedText =
-        () ->
-            BLOCK_START
-                .splitAsStream(text)
-                .map(block -> repairBlock(file, block, validLines))
-                .collect(Collectors.joining());
-    return tryRead(() -> YamlValue.parseText(file, text))
-        .or(() -> tryRead(() -> YamlValue.parseText(file, repairedText.get())))
-        .map(root -> readEntries(root, sourceNames))
-        .filter(limits -> !limits.isEmpty());
+  /** Returns the readable entries of {@code text}; empty if it has none. */
+  static Optional<List<AccountLimit>> readLimits(Path file, String text, Set<String> sourceNames) {
+    Function<String, Optional<List<AccountLimit>>> reader =
+        yaml ->
+            tryRead(() -> readEntries(YamlValue.parseText(file, yaml), sourceNames))
+                .filter(limits -> !limits.isEmpty());
+    return reader.apply(text).or(() -> reader.apply(repairText(file, text)));
   }
 
-  /** Returns the readable lines of {@code block}, without the indentation of its first line. */
-  private static String repairBlock(Path file, String block, Set<String> validLines) {
-    String firstLine = block.lines().findFirst().orElse("");
-    String readableText = block;
-    if (tryRead(() -> YamlValue.parseText(file, block)).isEmpty()) {
-      readableText =
-          validLines.contains(firstLine)
-              ? block.lines().filter(validLines::contains).collect(Collectors.joining("\n"))
-              : "";
-    }
-    return readableText.indent(firstLine.stripLeading().length() - firstLine.length());
+  /** Groups the entries by their keys, because the error may be in the name of their list. */
+  private static String repairText(Path file, String text) {
+    return ENTRY
+        .matcher(text)
+        .results()
+        .map(entry -> repairEntry(file, entry.group()))
+        .filter(entry -> entry.startsWith("-"))
+        .collect(
+            Collectors.groupingBy(
+                entry ->
+                    USER_KEY.matcher(entry).find()
+                        ? "users"
+                        : entry.contains("count:") ? "removed" : "groups",
+                Collectors.joining()))
+        .entrySet()
+        .stream()
+        .map(list -> list.getKey() + ":\n" + list.getValue())
+        .collect(Collectors.joining());
+  }
+
+  /** Returns {@code entry} without its indentation, and without each line that causes an error. */
+  private static String repairEntry(Path file, String entry) {
+    String text = entry.indent(-entry.indexOf('-'));
+    Predicate<String> isValid = yaml -> tryRead(() -> YamlValue.parseText(file, yaml)).isPresent();
+    return isValid.test(text)
+        ? text
+        : text.lines()
+            .reduce("", (kept, line) -> isValid.test(kept + line) ? kept + line + "\n" : kept);
   }
 
   private static List<AccountLimit> readEntries(YamlValue root, Set<String> sourceNames) {

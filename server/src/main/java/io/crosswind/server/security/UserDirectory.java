@@ -200,7 +200,7 @@ final class UserDirectory {
       LOGGER.info("Loaded {} users from {}", accounts.size(), usersFile);
     } catch (ConfigException failure) {
       nextRetryNanos = System.nanoTime() + RELOAD_RETRY_INTERVAL.toNanos();
-      InvalidUsersFile.readLimits(usersFile, text, validText, sourceNames.get())
+      InvalidUsersFile.readLimits(usersFile, text, sourceNames.get())
           .ifPresent(limits -> fileAccounts = AccountLimit.applyLimits(validAccounts, limits));
       applyPeerLimits();
       if (!loadError.equals(failure.getMessage())) {

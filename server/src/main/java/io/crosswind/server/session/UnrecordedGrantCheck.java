@@ -45,8 +45,7 @@ record UnrecordedGrantCheck(
                 listUngrantedViews(user, analyzed.relations())
                     .noneMatch(UnrecordedGrantCheck::isSavedSinceUpgrade));
     if (query.isPresent()
-        && listUngrantedViews(user, query.get().relations())
-            .noneMatch(view -> views.isConfigured(view.name()))) {
+        && listUngrantedViews(user, query.get().relations()).findAny().isEmpty()) {
       return;
     }
     Set<TableName> readableTables =

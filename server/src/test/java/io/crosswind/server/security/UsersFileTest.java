@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -143,7 +144,6 @@ class UsersFileTest {
   }
 
   @Test
-  @ExpectedToFail(value = "no entry is readable", withExceptions = AssertionError.class)
   void appliesARemovalInAFileWithAMisspelledUsersKey() throws IOException {
     writeUser(new User("kept", true, List.of()));
     Path file = writeUser(new User("removed", false, List.of()));
@@ -153,6 +153,51 @@ class UsersFileTest {
     Files.writeString(file, Files.readString(file).replace("users:", "user:"));
 
     assertThat(users.findAccount("kept")).isPresent();
+    assertThat(users.findAccount("removed")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {" %s", "\t%s", "\"%s", "%s\""})
+  void appliesRevocationsWhicheverLineHasASyntaxError(String format) throws IOException {
+    Path file = writeUser(new User("removed", false, List.of()));
+    writeUser(new User("first", false, List.of(Grant.parse("orders"))));
+    writeUser(new User("second", false, List.of(Grant.parse("orders"))));
+    String validText = Files.readString(file);
+    UsersFile.updateAccounts(file, accounts -> accounts.users().remove("removed"));
+    List<String> lines = Files.readAllLines(file);
+
+    for (int index = 0; index < lines.size(); index++) {
+      var users = new UserDirectory(Files.writeString(file, validText), Set::of);
+      List<String> editedLines = new ArrayList<>(lines);
+      editedLines.set(index, format.formatted(lines.get(index)));
+      Files.write(file, editedLines);
+
+      assertThat(users.findAccount("removed")).as(editedLines.get(index)).isEmpty();
+      assertThat(List.of("first", "second")).anyMatch(name -> users.findAccount(name).isPresent());
+    }
+  }
+
+  @Test
+  void refusesAReplacedPasswordWhoseEntryHasASyntaxError() throws IOException {
+    var user = new User("a", false, List.of());
+    Path file = writeUser(user);
+    var users = new UserDirectory(file, Set::of);
+    var account = new Account(user, ScramVerifier.fromPassword("replaced"));
+    UsersFile.updateAccounts(file, accounts -> accounts.users().put("a", account));
+
+    Files.writeString(file, Files.readString(file) + "  groups: [\"unclosed\n");
+
+    assertThat(users.getVerifier("a").matchesPassword("secret")).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "no entry is readable", withExceptions = AssertionError.class)
+  void appliesTheRemovalOfTheLastUserBesideASyntaxError() throws IOException {
+    Path file = writeUser(new User("removed", false, List.of()));
+    var users = new UserDirectory(file, Set::of);
+
+    Files.writeString(file, "users: [\n");
+
     assertThat(users.findAccount("removed")).isEmpty();
   }
 

@@ -259,35 +259,92 @@ class SessionEquivalenceTest {
         "SELECT CASE WHEN true THEN quantity ELSE fallback END FROM all_measures",
         "SELECT count(*) FROM crm.measures WHERE day = '2026-01-01 10:00' AND code ~ '\\w'"
       })
-  void viewMeansItsOwnTextAfterColumnsAreWidened(String sql) throws SQLException {
+  void viewMeansItsOwnTextAfterColumnsAreWidened(String template) throws SQLException {
+    String table = "measures_" + Integer.toHexString(template.hashCode());
+    String sql = template.replace("measures", table);
     executeAtSource(
-        """
-        DROP TABLE IF EXISTS measures;
-        CREATE TABLE measures (quantity int, fallback bigint, price numeric(10, 2), code varchar(3), day date)
-        """);
+        "CREATE TABLE %s (quantity int, fallback bigint, price numeric(10, 2), code varchar(3), day date)"
+            .formatted(table));
     try (Connection node = cluster.connect(0, "ana")) {
-      describeOutcome(node, "DROP VIEW IF EXISTS measured; DROP VIEW IF EXISTS all_measures");
-      describeOutcome(node, "TABLE crm.measures");
       assertThat(
               describeOutcome(
                   node,
-                  "CREATE VIEW all_measures AS TABLE crm.measures; CREATE VIEW measured AS " + sql))
+                  "CREATE VIEW all_%1$s AS TABLE crm.%1$s; CREATE VIEW of_%1$s AS %2$s"
+                      .formatted(table, sql)))
           .doesNotStartWith("ERROR");
 
       executeAtSource(
           """
-          ALTER TABLE measures ALTER quantity TYPE numeric(8, 2), ALTER price TYPE numeric(12, 4),
+          ALTER TABLE %1$s ALTER quantity TYPE numeric(8, 2), ALTER price TYPE numeric(12, 4),
             ALTER code TYPE varchar(9), ALTER day TYPE timestamp, ADD note text;
-          INSERT INTO measures VALUES (1.4, 0, 0.4999, 'abcdef', '2026-01-01 10:00', 'added')
-          """);
+          INSERT INTO %1$s VALUES (1.4, 0, 0.4999, 'abcdef', '2026-01-01 10:00', 'added')
+          """
+              .formatted(table));
 
-      // The first query after the migration may fail with 40001.
-      describeOutcome(node, "TABLE crm.measures");
-      assertThat(describeOutcome(node, "TABLE measured"))
+      assertThat(describeOutcome(node, "SELECT note FROM crm." + table)).isEqualTo("[added]");
+      assertThat(describeOutcome(node, "TABLE of_" + table))
           .isEqualTo(describeOutcome(node, sql))
           .doesNotStartWith("ERROR");
-      assertThat(describeOutcome(node, "TABLE all_measures"))
+      assertThat(describeOutcome(node, "TABLE all_" + table))
           .isEqualTo("[1.40|0|0.4999|abcdef|2026-01-01 10:00:00]");
+    }
+  }
+
+  @Test
+  void viewMeansItsOwnTextAfterItsTypesAreReplaced() throws SQLException {
+    executeAtSource(
+        """
+        CREATE DOMAIN weight AS int; CREATE TYPE load AS (net int, gross int, tare numeric); CREATE TYPE lane AS ENUM ('a');
+        CREATE TABLE loads (weight weight, load load, lane lane)
+        """);
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(node, "CREATE VIEW by_domain AS SELECT sum(weight) FROM crm.loads");
+      describeOutcome(
+          node,
+          "CREATE VIEW by_attribute AS SELECT coalesce((load).net, 0::bigint) FROM crm.loads");
+      describeOutcome(
+          node, "CREATE VIEW by_enum AS SELECT count(*) FROM crm.loads WHERE lane = 'a'");
+
+      executeAtSource(
+          """
+          DROP TABLE loads; DROP TYPE weight, load, lane;
+          CREATE DOMAIN weight AS numeric(8, 2); CREATE TYPE load AS (net numeric, gross int, tare numeric);
+          CREATE TABLE loads AS SELECT 1.4::weight, (2.4, 0, 0)::load AS load, 'a'::text AS lane, 0 AS note
+          """);
+
+      assertThat(describeOutcome(node, "SELECT note FROM crm.loads")).isEqualTo("[0]");
+      assertThat(
+              Stream.of("by_domain", "by_attribute", "by_enum")
+                  .map(view -> describeOutcome(node, "TABLE " + view)))
+          .containsExactly("[1.40]", "[2.4]", "[1]");
+    }
+  }
+
+  @Test
+  void viewSurvivesTheRenameOfAnEarlierColumn() throws SQLException {
+    executeAtSource("CREATE TABLE renamed AS SELECT 1 AS a, 2 AS b");
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(node, "CREATE VIEW later_column AS SELECT b FROM crm.renamed");
+
+      executeAtSource("ALTER TABLE renamed RENAME a TO c");
+
+      assertThat(describeOutcome(node, "SELECT c FROM crm.renamed")).isEqualTo("[1]");
+      assertThat(describeOutcome(node, "TABLE later_column")).isEqualTo("[2]");
+    }
+  }
+
+  @Test
+  void viewKeepsTheFieldsOfARowConstantWhenAColumnMoves() throws SQLException {
+    executeAtSource("CREATE TABLE fees AS SELECT 1 AS gross, 2 AS fee");
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(
+          node,
+          "CREATE VIEW row_fees AS SELECT (ROW(7, 8)::crm.fees).fee, ('(7,8)'::crm.fees).fee AS literal FROM crm.fees");
+
+      executeAtSource("ALTER TABLE fees DROP gross, ADD gross int");
+
+      describeOutcome(node, "TABLE crm.fees");
+      assertThat(describeOutcome(node, "TABLE row_fees")).isEqualTo("[8|8]");
     }
   }
 
