@@ -23,8 +23,13 @@ record GossipElectionPolicy(GossipMembership membership) implements ElectionPoli
   @Override
   public boolean isElectable(LogPosition lastPosition, boolean isLocalLogIncomplete) {
     return membership.isViewComplete(VOTE_DELAY)
+        && membership
+            .findStatus(membership.getLocalNode())
+            .flatMap(status -> findLastPosition(status.role()))
+            .filter(localPosition -> hasForked(localPosition, lastPosition))
+            .isEmpty()
         && membership.listCommittedPositions().stream()
-            .noneMatch(committed -> committed.isAfter(lastPosition))
+            .noneMatch(committed -> supersedes(committed, lastPosition))
         && membership.findStatus(membership.getLocalNode()).stream()
             .flatMap(status -> status.role().activeVoters().stream())
             .filter(node -> !node.equals(membership.getLocalNode()))
@@ -64,8 +69,32 @@ record GossipElectionPolicy(GossipMembership membership) implements ElectionPoli
             && !membership.hasBeenAliveFor(node, LOG_START_TIMEOUT);
     return role.hasLog()
         && findLastPosition(role)
-            .map(position -> position.isAfter(lastPosition) && canCampaign(node, role))
+            .map(position -> supersedes(position, lastPosition) && canCampaign(node, role))
             .orElse(isLocalLogIncomplete || isStarting);
+  }
+
+  private boolean supersedes(LogPosition position, LogPosition other) {
+    return position.isAfter(other) && !hasForked(other, position);
+  }
+
+  /**
+   * Returns whether the copy at {@code position} has no ID, and a later term than the log of {@code
+   * upgraded} had at its upgrade. It has then run under 0.2.0 again, after a downgrade, and may
+   * hold acknowledged entries that the upgraded log lacks.
+   */
+  private boolean hasForked(LogPosition position, LogPosition upgraded) {
+    if (position.logId() != 0 || upgraded.logId() >= 0) {
+      return false;
+    }
+    long preUpgradeTerm =
+        membership.listStatuses().stream()
+            .map(NodeStatus::role)
+            .filter(role ->
+                findLastPosition(role).filter(last -> last.logId() == upgraded.logId()).isPresent())
+            .mapToLong(NodeStatus.Role::preUpgradeTerm)
+            .max()
+            .orElse(0);
+    return preUpgradeTerm > 0 && position.term() > preUpgradeTerm;
   }
 
   private boolean canCampaign(String node, NodeStatus.Role role) {

@@ -386,7 +386,8 @@ final class GossipMembership implements Membership {
             Set.copyOf(listConfiguredVoters()),
             usersOverLogBudget,
             findLeaderTerm(raft).isPresent() ? null : raft.lastPosition(),
-            servers.reachability());
+            servers.reachability(),
+            raft.preUpgradeTerm());
     recordCommit(raft.committedPosition());
     boolean isChanged =
         findStatus(localNode).filter(status -> status.role().equals(role)).isEmpty();

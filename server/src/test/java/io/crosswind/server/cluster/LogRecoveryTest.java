@@ -256,6 +256,44 @@ class LogRecoveryTest {
     assertSaved("acknowledged", VOTERS);
   }
 
+  @Test
+  void keepsTheQueriesOfADowngradeThatOneVoterMissed() throws IOException {
+    upgradeAndRestoreTwoVoters();
+    startNodes("n0", "n1");
+    saveQuery("n0", "downgraded", "SELECT 1");
+    stopNodes("n0", "n1");
+    for (String node : List.of("n0", "n1")) {
+      Files.delete(directory.resolve(node, "query-log", "log-id"));
+    }
+
+    startNodes("n2", "n0");
+    assertNoLeader("n2");
+    startNodes("n1");
+    assertSaved("downgraded", VOTERS);
+    saveOnAllVoters("upgraded again");
+  }
+
+  @Test
+  void keepsTheUpgradedLogIfTwoVotersAreRestoredWithoutADowngrade() throws IOException {
+    upgradeAndRestoreTwoVoters();
+    startNodes("n2", "n0", "n1");
+    assertSaved("upgraded", VOTERS);
+  }
+
+  /** Leaves stopped voters, of which only n2 has the upgraded log, with a higher term. */
+  private void upgradeAndRestoreTwoVoters() throws IOException {
+    startCluster(3);
+    saveOnAllVoters("old");
+    stopAndDeleteLogIds();
+    createBackups("n0", "n1");
+    for (String id : List.of("first", "second", "third", "upgraded")) {
+      startNodes(VOTERS);
+      saveOnAllVoters(id);
+      stopNodes(VOTERS);
+    }
+    restoreBackups("n0", "n1");
+  }
+
   /** Leaves stopped voters with a second log, and a backup of n0 with the first. */
   private void resetLogWithoutId(int restartCount) throws IOException {
     startCluster(3);

@@ -24,6 +24,8 @@ final class LogDirectory {
   private final Path groupDirectory;
   private final Path logIdFile;
   private final Path incompleteFile;
+  private final Path preUpgradeTermFile;
+  private volatile long preUpgradeTerm;
   private volatile long logId;
   private volatile boolean isIncomplete;
   private volatile boolean hasEntries;
@@ -36,6 +38,7 @@ final class LogDirectory {
     groupDirectory = root.resolve(groupId.toString());
     logIdFile = root.resolve("log-id");
     incompleteFile = root.resolve("incomplete");
+    preUpgradeTermFile = root.resolve("pre-upgrade-term");
     hasEntries = hasStoredEntries();
     isIncomplete = Files.exists(incompleteFile);
   }
@@ -62,6 +65,13 @@ final class LogDirectory {
     return logId;
   }
 
+  /**
+   * Returns the term of this copy's last entry from before it had an ID, or 0 if that is unknown.
+   */
+  long getPreUpgradeTerm() {
+    return preUpgradeTerm;
+  }
+
   /** Returns whether this copy may lack entries that the node has acknowledged. */
   boolean isIncomplete() {
     return isIncomplete;
@@ -70,8 +80,10 @@ final class LogDirectory {
   /** Verifies the files of a stopped voter. Throws if they are damaged. */
   synchronized StoredLog inspectLog() throws IOException {
     if (inspectedLog == null) {
-      logId = Files.exists(logIdFile) ? readLogId() : 0;
+      logId = Files.exists(logIdFile) ? readNumber(logIdFile) : 0;
       StoredLog log = StoredLog.readDirectory(groupDirectory);
+      preUpgradeTerm =
+          logId == 0 ? LogPosition.of(0, log.lastEntry()).term() : readPreUpgradeTerm();
       if (log.hasUnreadableTail()) {
         LOGGER.warn(
             "the query log is unreadable after entry {}; this node abstains from elections until it has caught up",
@@ -132,7 +144,10 @@ final class LogDirectory {
   /** Has no effect if this copy has an ID. */
   synchronized void storeLogId(long newLogId) throws IOException {
     if (logId == 0) {
-      writeFile(logIdFile, formatLogId(newLogId));
+      if (preUpgradeTerm > 0) {
+        writeFile(preUpgradeTermFile, formatNumber(preUpgradeTerm));
+      }
+      writeFile(logIdFile, formatNumber(newLogId));
       logId = newLogId;
     }
   }
@@ -140,7 +155,9 @@ final class LogDirectory {
   void deleteUnformattedStorage() throws IOException {
     deleteTree(groupDirectory);
     Files.deleteIfExists(logIdFile);
+    Files.deleteIfExists(preUpgradeTermFile);
     logId = 0;
+    preUpgradeTerm = 0;
     hasEntries = false;
   }
 
@@ -167,6 +184,7 @@ final class LogDirectory {
     isIncomplete = false;
     isReplacementDue = false;
     logId = 0;
+    preUpgradeTerm = 0;
     inspectedLog = null;
   }
 
@@ -191,17 +209,21 @@ final class LogDirectory {
     }
   }
 
-  private long readLogId() throws IOException {
-    String text = Files.readString(logIdFile, StandardCharsets.ISO_8859_1);
-    Long storedId = Longs.tryParse(text.substring(0, Math.max(0, text.indexOf(' '))));
-    if (storedId == null || !formatLogId(storedId).equals(text)) {
-      throw new IOException("checksum mismatch in " + logIdFile);
-    }
-    return storedId;
+  private long readPreUpgradeTerm() throws IOException {
+    return Files.exists(preUpgradeTermFile) ? readNumber(preUpgradeTermFile) : 0;
   }
 
-  private static String formatLogId(long id) {
-    return id + " " + Hashing.crc32c().hashLong(id) + "\n";
+  private static long readNumber(Path file) throws IOException {
+    String text = Files.readString(file, StandardCharsets.ISO_8859_1);
+    Long number = Longs.tryParse(text.substring(0, Math.max(0, text.indexOf(' '))));
+    if (number == null || !formatNumber(number).equals(text)) {
+      throw new IOException("checksum mismatch in " + file);
+    }
+    return number;
+  }
+
+  private static String formatNumber(long number) {
+    return number + " " + Hashing.crc32c().hashLong(number) + "\n";
   }
 
   private void writeFile(Path file, String text) throws IOException {

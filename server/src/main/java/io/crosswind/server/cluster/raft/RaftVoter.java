@@ -53,6 +53,7 @@ public final class RaftVoter {
    * @param voters the old voters until a change of voters is complete
    * @param isElectionPending whether this node is a candidate or a leader, or has voted for another
    *     node in {@code term} and not yet heard from a leader
+   * @param preUpgradeTerm the term of the last entry from before the log had an ID, or 0
    */
   public record State(
       long leaderTerm,
@@ -61,9 +62,10 @@ public final class RaftVoter {
       LogPosition lastPosition,
       LogPosition committedPosition,
       Set<String> voters,
-      boolean isElectionPending) {
+      boolean isElectionPending,
+      long preUpgradeTerm) {
     public static final State STOPPED =
-        new State(0, null, 0, LogPosition.NONE, LogPosition.NONE, Set.of(), false);
+        new State(0, null, 0, LogPosition.NONE, LogPosition.NONE, Set.of(), false, 0);
 
     public long lastIndex() {
       return lastPosition.index();
@@ -317,7 +319,8 @@ public final class RaftVoter {
                 ? configuration.getCurrentPeers()
                 : configuration.getPreviousPeers())
             .stream().map(peer -> peer.getId().toString()).collect(Collectors.toSet()),
-        !division.getInfo().isFollower() || transport.isAwaitingLeader(term));
+        !division.getInfo().isFollower() || transport.isAwaitingLeader(term),
+        directory.getPreUpgradeTerm());
   }
 
   /** {@code entry} is null if the log is empty or a snapshot has replaced the entry. */
