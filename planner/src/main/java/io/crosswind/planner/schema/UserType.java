@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param labelsById an enum's labels at the first source that has the type, by an ID that RENAME
  *     VALUE does not change
  * @param members the fields of a composite type, or the base type of a domain with an empty name
+ * @param defaults a domain's distinct defaults at its sources, each an SQL literal or {@link
+ *     #COMPUTED_DEFAULT}
+ * @param isNotNull whether it is a domain with NOT NULL, which {@code definition} lacks
  */
 public record UserType(
     String name,
@@ -34,7 +37,12 @@ public record UserType(
     boolean hasOmittedConstraint,
     Set<Cast> casts,
     Map<String, String> labelsById,
-    List<Member> members) {
+    List<Member> members,
+    Set<String> defaults,
+    boolean isNotNull) {
+
+  /** Stands for a default that is not a constant. */
+  public static final String COMPUTED_DEFAULT = "DEFAULT";
 
   /** A part of a type's values. */
   public record Member(String name, ValueType type) {}
@@ -42,7 +50,7 @@ public record UserType(
   /** A cast to {@code otherType} if {@code isOutput}, and otherwise from it. */
   public record Cast(String otherType, boolean isOutput) {}
 
-  /** Creates a type without label IDs or members. */
+  /** Creates a type without label IDs, members or defaults. */
   public UserType(
       String name,
       String definition,
@@ -60,7 +68,9 @@ public record UserType(
         hasOmittedConstraint,
         casts,
         Map.of(),
-        List.of());
+        List.of(),
+        Set.of(),
+        false);
   }
 
   /** Creates a type that is replaced, never altered, when its definition changes. */

@@ -27,7 +27,10 @@ final class StateStore {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   /** Holds the format version. */
-  private static final String FILE_SUFFIX = ".v3.json";
+  private static final String FILE_SUFFIX = ".v4.json";
+
+  /** Version 3 lacks the defaults of domains. Such a file is deleted once it has a successor. */
+  private static final String VERSION_3_SUFFIX = ".v3.json";
 
   /** Version 2 lacks some components, which read as empty. */
   private static final String VERSION_2_SUFFIX = ".v2.json";
@@ -55,6 +58,7 @@ final class StateStore {
     Optional<SourceState> cached =
         readFile(directory.resolve(source + FILE_SUFFIX), SourceState.class);
     return cached
+        .or(() -> readFile(directory.resolve(source + VERSION_3_SUFFIX), SourceState.class))
         .or(() ->
             readFile(bindingsDirectory.resolve(source + BINDINGS_SUFFIX), TableBindings.class)
                 .map(bindings -> SourceState.create(null, bindings, List.of(), null, List.of())))
@@ -125,6 +129,7 @@ final class StateStore {
         savedBindings.put(source, state.bindings());
       }
       writeFile(directory, source + FILE_SUFFIX, state);
+      Files.deleteIfExists(directory.resolve(source + VERSION_3_SUFFIX));
     } catch (IOException failure) {
       LOGGER.warn("cannot cache the schema of source {}: {}", source, failure.toString());
     }

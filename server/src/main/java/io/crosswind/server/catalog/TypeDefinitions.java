@@ -54,7 +54,8 @@ final class TypeDefinitions {
   /**
    * Returns the definition of {@code type} under {@code name}.
    *
-   * @param members the labels of an enum, or else the definitions of the type's members
+   * @param members the labels of an enum, or else the definitions of the type's members, and after
+   *     a range's subtype the name of its multirange
    */
   static String defineType(
       SourceSchema.Type type, String schema, String name, List<String> members) {
@@ -69,7 +70,10 @@ final class TypeDefinitions {
       case COMPOSITE -> "CREATE TYPE %s AS (%s)".formatted(name, String.join(", ", members));
       case RANGE ->
           "CREATE TYPE %s AS RANGE (SUBTYPE = %s, MULTIRANGE_TYPE_NAME = %s)"
-              .formatted(name, members.getFirst(), nameHelper(schema, name, "multirange"));
+              .formatted(name, members.getFirst(), members.getLast());
+      // Its range creates it, and this definition makes it depend on that range.
+      case MULTIRANGE ->
+          "SELECT CAST(NULL AS %s) @> CAST(NULL AS %s)".formatted(name, members.getFirst());
       case OPAQUE ->
           defineOpaqueType(schema, name)
               + (type.hasJsonCast() ? defineJsonRefusal(schema, name) : "");

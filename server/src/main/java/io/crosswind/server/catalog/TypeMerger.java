@@ -15,9 +15,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -37,6 +39,13 @@ final class TypeMerger {
   private final Map<String, SourceTypes> sources = new HashMap<>();
   private final Map<String, Set<List<String>>> enumLabels = new HashMap<>();
   private final Map<String, UserType> types = new LinkedHashMap<>();
+
+  /** By the name of its range at a source, a multirange that keeps its own name. */
+  private final Map<String, String> reservedMultiranges = new HashMap<>();
+
+  /** By the logical name of a range, that of its multirange. */
+  private final Map<String, String> multirangeNames = new HashMap<>();
+
   private final Map<String, String> domainBases = new HashMap<>();
   private final Map<String, String> collationDefinitions = new LinkedHashMap<>();
 
@@ -48,11 +57,29 @@ final class TypeMerger {
       for (SourceSchema.Type type : schema.types()) {
         if (type.kind() == SourceSchema.TypeKind.ENUM) {
           enumLabels.computeIfAbsent(type.name(), _ -> new LinkedHashSet<>()).add(type.labels());
+        } else if (type.kind() == SourceSchema.TypeKind.MULTIRANGE) {
+          reserveMultirange(type, schema);
         } else if (TypeDefinitions.findExtension(type).isPresent()) {
           reservedNames.add(new TableName(PUBLIC_SCHEMA, type.unquotedName().name()));
         }
       }
     });
+  }
+
+  /** A range is created with its multirange, so only the range's schema is certain to exist. */
+  private void reserveMultirange(SourceSchema.Type multirange, SourceSchema schema) {
+    String rangeName = multirange.members().getFirst().type().name();
+    TableName location = multirange.unquotedName();
+    boolean isInSchemaOfRange =
+        schema.types().stream()
+            .anyMatch(type ->
+                type.name().equals(rangeName)
+                    && relocateName(type.unquotedName()).schema().equals(location.schema()));
+    if (isInSchemaOfRange
+        && !reservedMultiranges.containsKey(rangeName)
+        && reservedNames.add(location)) {
+      reservedMultiranges.put(rangeName, multirange.name());
+    }
   }
 
   SourceTypes getSourceTypes(String source) {
@@ -155,7 +182,10 @@ final class TypeMerger {
         name =
             TypeDefinitions.findExtension(type)
                 .map(extension -> mergeExtensionType(type, extension))
-                .orElseGet(() -> mergeDefinedType(type));
+                .orElseGet(() ->
+                    type.kind() == SourceSchema.TypeKind.MULTIRANGE
+                        ? mergeMultirange(type)
+                        : mergeDefinedType(type));
         logicalNames.put(type.name(), name);
       }
       return name;
@@ -169,6 +199,32 @@ final class TypeMerger {
           new UserType(name, definition, new TreeMap<>(), List.of(), extension, false, Set.of()));
       if (schema.environment().extensionSchemas().containsKey(extension)) {
         requireNonNull(types.get(name)).sourceNames().put(source, type.name());
+      }
+      return name;
+    }
+
+    private String mergeMultirange(SourceSchema.Type type) {
+      String rangeName = translateType(type.members().getFirst().type()).name();
+      String name = requireNonNull(multirangeNames.get(rangeName));
+      String definition =
+          TypeDefinitions.defineType(type, type.unquotedName().schema(), name, List.of(rangeName));
+      UserType merged =
+          types.computeIfAbsent(
+              name,
+              _ ->
+                  new UserType(
+                      name,
+                      definition,
+                      new TreeMap<>(),
+                      List.of(),
+                      null,
+                      false,
+                      new LinkedHashSet<>()));
+      merged.casts().addAll(type.casts());
+      if (widerTypes.contains(rangeName)) {
+        widerTypes.add(name);
+      } else {
+        merged.sourceNames().put(source, type.name());
       }
       return name;
     }
@@ -202,7 +258,11 @@ final class TypeMerger {
       TableName location = relocateName(type.unquotedName());
       for (int number = reservedNames.contains(location) ? 2 : 1; ; number++) {
         String name = numberName(type.name(), type.unquotedName(), number);
-        String definition = TypeDefinitions.defineType(type, location.schema(), name, members);
+        List<String> parts =
+            type.kind() == SourceSchema.TypeKind.RANGE
+                ? List.of(members.getFirst(), nameMultirange(type, name))
+                : members;
+        String definition = TypeDefinitions.defineType(type, location.schema(), name, parts);
         UserType merged =
             types.computeIfAbsent(
                 name,
@@ -216,7 +276,9 @@ final class TypeMerger {
                         type.hasOmittedConstraint(),
                         new LinkedHashSet<>(),
                         mapLabelsById(type),
-                        listMembers(type, memberTypes)));
+                        listMembers(type, memberTypes),
+                        new TreeSet<>(),
+                        type.isNotNull()));
         if (merged.definition().equals(definition)
             && merged.hasOmittedConstraint() == type.hasOmittedConstraint()
             && !logicalNames.containsValue(name)) {
@@ -228,11 +290,24 @@ final class TypeMerger {
           }
           if (type.kind() == SourceSchema.TypeKind.DOMAIN) {
             domainBases.put(name, memberTypes.getFirst().name());
+            merged.defaults().add(Objects.requireNonNullElse(type.defaultSql(), "NULL"));
+          } else if (type.kind() == SourceSchema.TypeKind.RANGE) {
+            multirangeNames.put(name, parts.getLast());
           }
           return name;
         }
       }
     }
+  }
+
+  private String nameMultirange(SourceSchema.Type range, String logicalName) {
+    String reservedName = reservedMultiranges.get(range.name());
+    return reservedName != null && logicalName.equals(range.name())
+        ? reservedName
+        : qualifyName(
+            range.name(),
+            range.unquotedName(),
+            "multirange#%08x".formatted(logicalName.hashCode()));
   }
 
   private static List<UserType.Member> listMembers(
@@ -278,14 +353,19 @@ final class TypeMerger {
           ? PUBLIC_SCHEMA + "." + quotedName.replaceFirst("^pg_catalog\\.", "")
           : quotedName;
     }
-    String schema =
-        !isRelocated && quotedName.startsWith("\"")
-            ? SqlText.quoteIdentifier(name.schema())
-            : relocateName(name).schema();
     int prefixLength =
         Math.min(name.name().codePointCount(0, name.name().length()), MAX_NAME_PREFIX_LENGTH);
     String prefix = name.name().substring(0, name.name().offsetByCodePoints(0, prefixLength));
-    return schema + "." + SqlText.quoteIdentifier(prefix + "#" + number);
+    return qualifyName(quotedName, name, prefix + "#" + number);
+  }
+
+  /** Returns {@code localName}, which needs quotes, in the logical schema of {@code name}. */
+  private static String qualifyName(String quotedName, TableName name, String localName) {
+    String schema =
+        relocateName(name).equals(name) && quotedName.startsWith("\"")
+            ? SqlText.quoteIdentifier(name.schema())
+            : relocateName(name).schema();
+    return schema + "." + SqlText.quoteIdentifier(localName);
   }
 
   /** Returns {@code []} for an array type. */

@@ -73,7 +73,8 @@ final class TypeInstaller {
       UserType object = requireNonNull(installed.get(key));
       if (obsoleteNames.contains(object.name())) {
         installed.remove(key);
-        if (object.extension() == null) {
+        // A multirange, whose definition creates nothing, is dropped with its range.
+        if (object.extension() == null && object.definition().startsWith("CREATE ")) {
           server.executeAsOwner("DROP %s CASCADE".formatted(key.replaceFirst(" ", " IF EXISTS ")));
         }
       }
@@ -87,6 +88,10 @@ final class TypeInstaller {
               createObject(object);
             } else if (!previous.labels().equals(object.labels())) {
               server.executeScriptAsOwner(formatLabelChange(previous, object));
+            }
+            if (!object.defaults().isEmpty()
+                && (previous == null || !previous.defaults().equals(object.defaults()))) {
+              DomainDefaults.applyDefault(server, object, findName(object.name()).group(1));
             }
             installed.put(key, object);
           } catch (QueryException failure) {

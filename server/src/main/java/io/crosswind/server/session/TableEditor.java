@@ -7,6 +7,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SqlText;
+import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.local.AttributeBindings;
@@ -43,6 +44,8 @@ record TableEditor(
 
   /** What a statement may do. */
   enum Effect {
+    /** Its rows are a query's, in which an outer join may give NULL for a NOT NULL domain. */
+    ADDS_QUERY_ROWS,
     ADDS_ROWS,
     CHANGES_ROWS
   }
@@ -109,9 +112,12 @@ record TableEditor(
 
   /** Runs {@code executions}, which change only the rows of {@code table}. */
   Outcome changeRows(TemporaryTable table, Effect effect, List<Command> executions) {
-    boolean keepsRows = effect == Effect.ADDS_ROWS && !table.schema().hasUniqueKey();
+    boolean keepsRows = effect != Effect.CHANGES_ROWS && !table.schema().hasUniqueKey();
     List<Command> commands = loadTable(keepsRows ? table.withRows(ConstantRows.EMPTY) : table);
     Catalog catalog = evaluator.getCatalog();
+    if (effect != Effect.ADDS_QUERY_ROWS) {
+      commands.addAll(listDomainChecks(table, catalog));
+    }
     return evaluator.runAndRollBack(
         null,
         user,
@@ -166,6 +172,30 @@ record TableEditor(
             });
     checkRestorable(changed);
     return changed;
+  }
+
+  /** An imported domain lacks its NOT NULL, so a column gets it unless it already holds a NULL. */
+  private static List<Command> listDomainChecks(TemporaryTable table, Catalog catalog) {
+    List<Command> commands = new ArrayList<>();
+    for (int index = 0; index < table.columns().size(); index++) {
+      if (isNotNullDomain(table.schema().columnTypes().get(index), catalog)) {
+        String body =
+            "BEGIN ALTER TABLE %s ALTER %s SET NOT NULL; EXCEPTION WHEN not_null_violation THEN NULL; END"
+                .formatted(table.getSqlName(), SqlText.quoteIdentifier(table.columns().get(index)));
+        commands.add(Command.of("DO " + SqlText.quoteLiteral(body)));
+      }
+    }
+    return commands;
+  }
+
+  private static boolean isNotNullDomain(ValueType type, Catalog catalog) {
+    return catalog.userTypes().stream()
+        .filter(userType -> userType.name().equals(type.name()))
+        .anyMatch(userType ->
+            userType.isNotNull()
+                || userType.members().stream()
+                    .anyMatch(
+                        base -> base.name().isEmpty() && isNotNullDomain(base.type(), catalog)));
   }
 
   /** Each later write restores the table alone, so it must not depend on another one. */

@@ -210,6 +210,7 @@ final class TableWriter {
       });
       return insertRows(
           table,
+          Effect.ADDS_QUERY_ROWS,
           TableEditor.createInsert(prefix, types, collector.toRows(types.size()), conflictClause),
           memory);
     } catch (QueryException failure) {
@@ -256,7 +257,8 @@ final class TableWriter {
       Command command =
           Command.of(copy.text().sql())
               .withCopyInput(writer -> writer.writeBytes(data, start, data.length - start));
-      return relocateErrors(copy.text(), () -> insertRows(table, command, memory));
+      return relocateErrors(
+          copy.text(), () -> insertRows(table, Effect.ADDS_ROWS, command, memory));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -298,8 +300,9 @@ final class TableWriter {
   }
 
   /** Closes {@code inputMemory} before the table is charged, so that no row counts twice. */
-  private String insertRows(TemporaryTable table, Command insert, MemoryAccount inputMemory) {
-    TableEditor.Outcome outcome = editor.get().changeRows(table, Effect.ADDS_ROWS, List.of(insert));
+  private String insertRows(
+      TemporaryTable table, Effect effect, Command insert, MemoryAccount inputMemory) {
+    TableEditor.Outcome outcome = editor.get().changeRows(table, effect, List.of(insert));
     inputMemory.close();
     storeTable(transaction.getTables(), outcome.table());
     return outcome.commandTags().getFirst();

@@ -49,7 +49,8 @@ public record SourceSchema(
     DOMAIN,
     COMPOSITE,
     RANGE,
-    OPAQUE
+    OPAQUE,
+    MULTIRANGE
   }
 
   /**
@@ -57,7 +58,8 @@ public record SourceSchema(
    *
    * @param name quoted, and qualified unless it is in {@code pg_catalog}
    * @param labels the values of an enum, in order
-   * @param members the attributes of a composite, the base type of a domain or a range's subtype
+   * @param members the attributes of a composite, the base type of a domain, a range's subtype or a
+   *     multirange's range
    * @param constraints the CONSTRAINT clauses of a domain that every stored value and NULL satisfy
    *     on any server
    * @param hasOmittedConstraint whether a domain has any other constraint
@@ -66,6 +68,8 @@ public record SourceSchema(
    * @param localeConstraints those of {@code constraints} that depend on the encoding or locale
    * @param casts see {@link UserType#casts}
    * @param labelIds for each of {@code labels}, an ID that RENAME VALUE does not change
+   * @param defaultSql see {@link UserType#defaults}; null if it has no default
+   * @param isNotNull whether it is a domain with NOT NULL
    */
   public record Type(
       String name,
@@ -79,8 +83,10 @@ public record SourceSchema(
       boolean hasJsonCast,
       List<String> localeConstraints,
       List<UserType.Cast> casts,
-      List<String> labelIds) {
-    /** A stored type may lack the last three components. */
+      List<String> labelIds,
+      @Nullable String defaultSql,
+      boolean isNotNull) {
+    /** A stored type may lack the last five components. */
     public Type {
       localeConstraints = Objects.requireNonNullElse(localeConstraints, List.of());
       casts = Objects.requireNonNullElse(casts, List.of());
@@ -102,7 +108,9 @@ public record SourceSchema(
               hasJsonCast,
               List.of(),
               casts,
-              labelIds);
+              labelIds,
+              defaultSql,
+              isNotNull);
     }
   }
 

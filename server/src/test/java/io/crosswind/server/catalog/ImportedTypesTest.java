@@ -1,18 +1,25 @@
 package io.crosswind.server.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.PGConnection;
 
 /** Uses the types of the sources {@code a} and {@code b} outside their tables. */
 class ImportedTypesTest {
@@ -103,5 +110,149 @@ class ImportedTypesTest {
     server.executeScript("a", "ALTER TYPE coordinates ADD ATTRIBUTE z int");
     assertThat(node.query(sql)).isEqualTo("{\"x\":1,\"y\":2,\"z\":null}");
     assertThat(node.query(oidSql)).isNotEqualTo(earlierOid);
+  }
+
+  @Test
+  void multirangeHasItsOperators() {
+    String range = "CREATE TYPE timerange AS RANGE (subtype = time);";
+    server.executeScript(
+        "b", range + "CREATE TABLE shifts AS SELECT '[08:00,12:00)'::timerange AS shift");
+    node.awaitTable("b.shifts");
+    server.executeScript(
+        "a",
+        range
+            + "CREATE TABLE depots AS SELECT id, hours::timemultirange FROM (VALUES (1, '{[08:00,12:00),[13:00,17:00)}'), (2, '{[06:00,07:00)}')) AS rows (id, hours)");
+    node.awaitTable("a.depots");
+
+    for (int seed = 0; seed < 4; seed++) {
+      assertThat(node.query("SELECT id FROM a.depots WHERE hours @> time '09:00'", seed))
+          .isEqualTo("1");
+      assertThat(
+              node.query(
+                  "SELECT lower(hours), pg_typeof(hours) FROM a.depots ORDER BY hours", seed))
+          .isEqualTo("06:00:00|timemultirange; 08:00:00|timemultirange");
+      assertThat(node.query("SELECT id FROM a.depots JOIN b.shifts ON hours && shift", seed))
+          .isEqualTo("1");
+      assertThat(
+              node.query(
+                  "SELECT id FROM a.depots WHERE hours = '{[06:00,07:00)}'::timemultirange", seed))
+          .isEqualTo("2");
+    }
+
+    server.executeScript("a", "DROP TABLE depots; CREATE TABLE without_depots ()");
+    node.awaitTable("a.without_depots");
+    assertThat(node.query("SELECT range_agg(shift) FROM b.shifts"))
+        .isEqualTo("{[08:00:00,12:00:00)}");
+  }
+
+  @Test
+  void multirangeSeesANewLabelOfItsSubtype() {
+    server.executeScript(
+        "a",
+        """
+        CREATE TYPE grade AS ENUM ('a', 'c'); CREATE TYPE grades AS RANGE (subtype = grade);
+        CREATE TABLE scales AS SELECT '{[a,c]}'::grades_multirange AS span
+        """);
+    node.awaitTable("a.scales");
+    server.executeScript("a", "ALTER TYPE grade ADD VALUE 'b' BEFORE 'c'");
+    server.executeScript("a", "UPDATE scales SET span = '{[b,c]}'");
+
+    assertThat(node.query("SELECT lower(span), span::text || random() * 0 FROM a.scales"))
+        .isEqualTo("b|{[b,c]}0");
+  }
+
+  @Test
+  void temporaryTableUsesTheDefaultsOfDomains() throws SQLException {
+    server.executeScript(
+        "a",
+        """
+        CREATE TYPE size AS ENUM ('s', 'm');
+        CREATE DOMAIN quantity AS numeric DEFAULT -1; CREATE DOMAIN remark AS varchar(9) DEFAULT 'it''s \\';
+        CREATE DOMAIN fit AS size DEFAULT 'm'; CREATE DOMAIN stamp AS timestamptz DEFAULT now();
+        CREATE DOMAIN plain_quantity AS quantity; ALTER DOMAIN plain_quantity DROP DEFAULT;
+        CREATE DOMAIN priority AS int DEFAULT 1;
+        CREATE TABLE lines (id int, q quantity, r remark, f fit, p plain_quantity, s stamp, d priority)
+        """);
+    server.executeScript(
+        "b", "CREATE DOMAIN priority AS int DEFAULT 2; CREATE TABLE lines (d priority)");
+    node.awaitTable("a.lines");
+    node.awaitTable("b.lines");
+    assertThat(node.query("TABLE b.lines UNION SELECT d FROM a.lines")).isEmpty();
+
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE copy AS TABLE a.lines");
+      statement.execute("INSERT INTO copy (id, s, d) VALUES (1, NULL, NULL)");
+      assertThat(TestCluster.queryRows(connection, "SELECT q, r, f, p FROM copy"))
+          .containsExactly("-1|it's \\|m|null");
+      for (String column : List.of("s", "d")) {
+        assertSqlState(statement, "INSERT INTO copy (%s) VALUES (NULL)".formatted(column), "0A000");
+      }
+
+      server.executeScript("a", "ALTER DOMAIN quantity SET DEFAULT 2.5");
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> {
+            statement.execute("UPDATE copy SET q = DEFAULT");
+            return TestCluster.queryRows(connection, "SELECT q FROM copy").equals(List.of("2.5"));
+          });
+    }
+  }
+
+  @Test
+  void temporaryTableRefusesNullForANotNullDomain() throws Exception {
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      createCodeTable(statement, "notnull");
+      statement.execute("INSERT INTO copy VALUES (2, 'y', 'y')");
+      assertSqlState(statement, "INSERT INTO copy VALUES (3, NULL, 'z')", "23502");
+      assertSqlState(statement, "INSERT INTO copy (id, code) VALUES (3, 'z')", "23502");
+      assertSqlState(statement, "UPDATE copy SET code = NULL", "23502");
+      assertThatThrownBy(() ->
+              connection
+                  .unwrap(PGConnection.class)
+                  .getCopyAPI()
+                  .copyIn("COPY copy FROM STDIN CSV", new StringReader("3,,z\n")))
+          .hasFieldOrPropertyWithValue("SQLState", "23502");
+
+      // As in PostgreSQL, an outer join's NULL is stored, and does not block an update.
+      statement.execute(
+          "INSERT INTO copy SELECT 3, code, subcode FROM a.days LEFT JOIN a.notnull_codes ON false");
+      assertThat(statement.executeUpdate("UPDATE copy SET id = id + 1")).isEqualTo(3);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a write skips the CHECK constraints that only the source can evaluate",
+      withExceptions = AssertionError.class)
+  void temporaryTableRefusesAValueThatAFunctionOfTheSourceRejects() throws SQLException {
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      createCodeTable(statement, "checked");
+      assertThatThrownBy(() -> statement.execute("INSERT INTO copy VALUES (2, 'y', '')"))
+          .isInstanceOf(SQLException.class);
+    }
+  }
+
+  /** Creates the table {@code PREFIX_codes} at source a, and its temporary table {@code copy}. */
+  private static void createCodeTable(Statement statement, String prefix) throws SQLException {
+    server.executeScript(
+        "a",
+        """
+        CREATE FUNCTION %1$s_is_valid(text) RETURNS boolean LANGUAGE sql IMMUTABLE RETURN $1 <> '';
+        CREATE DOMAIN %1$s_code AS text NOT NULL;
+        CREATE DOMAIN %1$s_subcode AS %1$s_code CHECK (%1$s_is_valid(VALUE));
+        CREATE TABLE %1$s_codes (id int, code %1$s_code, subcode %1$s_subcode);
+        INSERT INTO %1$s_codes VALUES (1, 'x', 'x')
+        """
+            .formatted(prefix));
+    node.awaitTable("a.%s_codes".formatted(prefix));
+    statement.execute("CREATE TEMP TABLE copy AS TABLE a.%s_codes".formatted(prefix));
+  }
+
+  private static void assertSqlState(Statement statement, String sql, String expectedState) {
+    assertThatThrownBy(() -> statement.execute(sql), sql)
+        .hasFieldOrPropertyWithValue("SQLState", expectedState);
   }
 }

@@ -81,7 +81,9 @@ class ViewMigrationTest {
                       false,
                       Set.of(),
                       Map.of("crm.1", "new"),
-                      List.of())),
+                      List.of(),
+                      Set.of(),
+                      false)),
               List.of(),
               Map.of()));
       views.installLatestViews();

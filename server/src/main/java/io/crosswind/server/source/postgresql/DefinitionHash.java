@@ -52,7 +52,8 @@ final class DefinitionHash {
         SELECT part FROM used, LATERAL (
           SELECT unnest(ARRAY[typelem, typbasetype]
             || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid)
-            || ARRAY(SELECT rngsubtype FROM pg_range WHERE rngtypid = used.id)) AS part
+            || ARRAY(SELECT rngsubtype FROM pg_range WHERE rngtypid = used.id)
+            || ARRAY(SELECT rngtypid FROM pg_range WHERE rngmultitypid = used.id)) AS part
           FROM pg_type WHERE oid = used.id) AS parts
         WHERE part >= 16384)
       SELECT (SELECT concat(format_type(oid, NULL), typnotnull,

@@ -4,6 +4,7 @@ import io.crosswind.planner.algebra.Determinism;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.UserType;
 import io.crosswind.server.postgres.CollationVersions;
 import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.SourceSchema;
@@ -269,6 +270,21 @@ final class SchemaQueries {
         FROM pg_constraint k WHERE contypid = t.oid AND contype = 'c') AS constraints\
       """;
 
+  /**
+   * The default of the domain {@code t} as a number, a boolean, or a string of its base type
+   * without the cast, since that type may have another name on a node.
+   */
+  private static final String DOMAIN_DEFAULT =
+      """
+      SELECT coalesce(CASE WHEN format_type(t.typbasetype, NULL) !~ '^(reg[a-z]+|money)($|[[])' THEN coalesce(
+          substring(sql FROM '^(?:[0-9.]+|true|false)$'),
+          substring(sql FROM '^''(-?[0-9.]+)''::(?:integer|bigint|numeric)$'),
+          CASE WHEN position(concat(' :consttype ', t.typbasetype, ' ') IN t.typdefaultbin::text) > 0
+            THEN substring(sql FROM '^(''(?:[^'']|'''')*'')::[^'':]+$') END) END, '%s')
+      FROM pg_get_expr(t.typdefaultbin, 0) AS sql WHERE sql IS NOT NULL\
+      """
+          .formatted(UserType.COMPUTED_DEFAULT);
+
   /** One {@link SourceSchema.Type} for each user-defined type that the tables use. */
   static final String TYPES =
       """
@@ -279,6 +295,7 @@ final class SchemaQueries {
         UNION ALL SELECT oid, 1, '', typbasetype, typtypmod, typcollation
         FROM pg_type WHERE typtype = 'd'
         UNION ALL SELECT rngtypid, 1, '', rngsubtype, -1, rngcollation FROM pg_range
+        UNION ALL SELECT rngmultitypid, 1, '', rngtypid, -1, 0 FROM pg_range
         UNION ALL SELECT typarray, 1, '', oid, -1, 0 FROM pg_type WHERE typarray >= 16384
       ), used (id) AS (
         SELECT atttypid FROM pg_attribute
@@ -290,8 +307,8 @@ final class SchemaQueries {
         'kind', CASE WHEN t.typtype = 'e' THEN 'ENUM' WHEN t.typtype = 'd' THEN 'DOMAIN'
           WHEN t.typtype = 'c' THEN 'COMPOSITE'
           WHEN EXISTS (SELECT FROM pg_range JOIN pg_opclass o ON o.oid = rngsubopc
-            WHERE rngtypid = t.oid AND rngcanonical = 0 AND opcdefault AND o.oid < 16384)
-          THEN 'RANGE' ELSE 'OPAQUE' END,
+            WHERE t.oid IN (rngtypid, rngmultitypid) AND rngcanonical = 0 AND opcdefault AND o.oid < 16384)
+          THEN CASE t.typtype WHEN 'm' THEN 'MULTIRANGE' ELSE 'RANGE' END ELSE 'OPAQUE' END,
         'labels', ARRAY(
           SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
         'labelIds', ARRAY(
@@ -308,6 +325,7 @@ final class SchemaQueries {
             AND NOT EXISTS (SELECT FROM pg_depend
               WHERE classid = 'pg_cast'::regclass AND objid = pg_cast.oid AND deptype = 'e' AND t.typtype = 'b')
           ORDER BY castsource, casttarget),
+        'defaultSql', (%4$s), 'isNotNull', t.typnotnull,
         'hasOmittedConstraint', t.typnotnull OR coalesce(checks.has_omitted, false),
         'extension', (SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
           WHERE classid = 'pg_type'::regclass AND objid = t.oid AND deptype = 'e'),
@@ -318,7 +336,7 @@ final class SchemaQueries {
       WHERE NOT EXISTS (SELECT FROM pg_type WHERE typarray = t.oid)
       ORDER BY n.nspname, t.typname\
       """
-          .formatted(READABLE_TABLES, COLUMN, DOMAIN_CHECKS);
+          .formatted(READABLE_TABLES, COLUMN, DOMAIN_CHECKS, DOMAIN_DEFAULT);
 
   /** One {@link SourceSchema.Collation} for each. The locale's column depends on the version. */
   static final String COLLATIONS =
@@ -409,7 +427,8 @@ final class SchemaQueries {
       """
       SELECT concat(sum(%s # hashtextextended(concat(c.nspname, '.', c.relname, ARRAY(
           SELECT indexrelid FROM pg_index WHERE indrelid = c.oid AND indisvalid ORDER BY 1)), 0)),
-          (SELECT database::text FROM (%s) AS database), (SELECT sum(oid::bigint) FROM pg_cast)),
+          (SELECT database::text FROM (%s) AS database), (SELECT sum(oid::bigint) FROM pg_cast),
+          (SELECT sum(hashtext(oid || typdefault)) FROM pg_type WHERE oid >= 16384)),
         concat(sum(hashtextextended(concat_ws(' ', c.oid, c.relpages, c.reltuples, size.is_measured,
           pg_stat_get_analyze_count(c.oid) + pg_stat_get_autoanalyze_count(c.oid),
           round(4 * ln(1 + size.page_count::float8)), round(4 * ln(1 + greatest(size.row_count, 0))),
