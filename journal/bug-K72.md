@@ -6,7 +6,7 @@
 
 **Cause.** The oracle fails because of K38. The other changes followed runs that missed their goals.
 
-**Fix.** `switches` again judges every case, against the oracle and against known conditions. Its runs were not repeated. The
+**Fix.** `switches` again judges every case, against the oracle and against known conditions. A finished case whose reference did not finish is `unknown`. Its runs were not repeated. The
 overload experiment's criteria are unchanged.
 
 **Test.** `ResultTableTest`. The rest are measurements of speed, which CI does not run.

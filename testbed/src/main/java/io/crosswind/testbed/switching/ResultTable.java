@@ -87,6 +87,9 @@ final class ResultTable {
   }
 
   private static String formatVerdict(Run adaptive, Run reference) {
+    if (adaptive.isFinished() && !reference.isFinished()) {
+      return "unknown";
+    }
     return adaptive.isFinished()
             && adaptive.seconds() <= LIMIT_FACTOR * reference.seconds() + LIMIT_SECONDS
         ? "met"

@@ -25,4 +25,16 @@ class ResultTableTest {
 
     assertThat(ResultTable.formatRow("slowdown", runs)).endsWith("met", "missed");
   }
+
+  @Test
+  void finishedCaseIsNotJudgedAgainstAnUnfinishedRun() {
+    Map<String, List<Run>> runs =
+        Map.of(
+            "ADAPTIVE",
+            List.of(new Run(12, true, 0, 0, 0, 0)),
+            ResultTable.KNOWN,
+            List.of(new Run(60, false, 0, 0, 0, 0)));
+
+    assertThat(ResultTable.formatRow("cut", runs)).endsWith("unknown", "unknown");
+  }
 }
