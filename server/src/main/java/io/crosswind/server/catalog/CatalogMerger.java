@@ -39,14 +39,12 @@ final class CatalogMerger {
   /**
    * Returns the catalog of {@code config}.
    *
-   * @param savedViewNames no imported type gets one of these
    * @param decidedLocale an earlier default locale that no missing source could change. Sources
    *     that have been added since affect it only from their first import.
    */
   static Catalog mergeCatalog(
       ClusterConfig config,
       Map<String, SourceState> sourceStates,
-      Set<TableName> savedViewNames,
       @Nullable DatabaseLocale decidedLocale) {
     Map<String, SourceState> states = new HashMap<>();
     sourceStates.forEach((source, state) ->
@@ -65,7 +63,6 @@ final class CatalogMerger {
       }
     }
     Set<TableName> relationNames = new HashSet<>(storedTables.keySet());
-    relationNames.addAll(savedViewNames);
     config.tables().forEach(table -> relationNames.add(new TableName(PUBLIC_SCHEMA, table.name())));
     config.views().forEach(view -> relationNames.add(new TableName(PUBLIC_SCHEMA, view.name())));
     DatabaseLocale locale = Locales.chooseLocale(config.postgres().locale(), schemas.values());

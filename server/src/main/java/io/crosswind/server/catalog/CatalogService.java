@@ -15,8 +15,6 @@ import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.UserType;
 import io.crosswind.server.cluster.Membership;
-import io.crosswind.server.cluster.SavedView;
-import io.crosswind.server.cluster.ViewStore;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.config.ClusterConfig;
@@ -42,9 +40,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,11 +75,6 @@ public final class CatalogService implements AutoCloseable {
   private volatile ClusterConfig config;
   private volatile Catalog catalog;
   private volatile boolean isLoaded;
-
-  private volatile Supplier<List<SavedView>> savedViews = List::of;
-
-  /** The result of {@link #findConflictingViewNames} with which {@link #catalog} was merged. */
-  private Set<TableName> reservedViewNames = Set.of();
 
   private @Nullable DatabaseLocale decidedLocale;
 
@@ -140,7 +130,7 @@ public final class CatalogService implements AutoCloseable {
       store.loadState(source.name()).ifPresent(state -> states.put(source.name(), state));
     }
     decidedLocale = store.loadDecidedLocale().orElse(null);
-    catalog = CatalogMerger.mergeCatalog(config, states, reservedViewNames, decidedLocale);
+    catalog = CatalogMerger.mergeCatalog(config, states, decidedLocale);
     mergedSources = listKnownSources(states);
     exchange.registerHandler(Announcement.class, this::receiveAnnouncement);
     exchange.registerCallHandler(StateRequest.class, (_, request) -> serveState(request));
@@ -272,7 +262,9 @@ public final class CatalogService implements AutoCloseable {
         type ->
             type.kind() == SourceSchema.TypeKind.ENUM
                 && enums.stream()
-                    .anyMatch(merged -> TypeMerger.isSubsequence(type.labels(), merged.labels()));
+                    .anyMatch(merged ->
+                        merged.sourceNames().containsValue(type.name())
+                            && TypeMerger.isSubsequence(type.labels(), merged.labels()));
     Map<String, SourceState> matching =
         Maps.filterValues(
             states,
@@ -281,12 +273,6 @@ public final class CatalogService implements AutoCloseable {
                     && state.schema() != null
                     && state.schema().types().stream().anyMatch(isMerged));
     refreshes.startRefreshes(Set.copyOf(matching.keySet()), ENUM_REFRESH_TIMEOUT).join();
-  }
-
-  /** Keeps the names of the saved views free of imported types. */
-  public void reserveViewNames(ViewStore viewStore) {
-    savedViews = () -> viewStore.getSnapshot().views();
-    viewStore.addListener(sleeper::wakeUp);
   }
 
   public void updateConfig(ClusterConfig newConfig) {
@@ -378,12 +364,9 @@ public final class CatalogService implements AutoCloseable {
 
   /** Changes that arrive during a rebuild share the next one. */
   private synchronized void rebuildCatalog() {
-    boolean wasStale = isStale.getAndSet(false);
-    Map<String, SourceState> currentStates = Map.copyOf(states);
-    Set<TableName> viewNames = findConflictingViewNames(currentStates);
-    if (wasStale || !viewNames.equals(reservedViewNames)) {
-      reservedViewNames = viewNames;
-      Catalog merged = CatalogMerger.mergeCatalog(config, currentStates, viewNames, decidedLocale);
+    if (isStale.getAndSet(false)) {
+      Map<String, SourceState> currentStates = Map.copyOf(states);
+      Catalog merged = CatalogMerger.mergeCatalog(config, currentStates, decidedLocale);
       if (merged.pendingImports().localeSources().isEmpty()
           && !merged.locale().equals(decidedLocale)) {
         decidedLocale = merged.locale();
@@ -398,21 +381,6 @@ public final class CatalogService implements AutoCloseable {
       catalog = merged;
       mergedSources = listKnownSources(currentStates);
     }
-  }
-
-  /** Returns the names of the saved views that are also those of a source's type. */
-  private Set<TableName> findConflictingViewNames(Map<String, SourceState> currentStates) {
-    Set<String> typeNames =
-        currentStates.values().stream()
-            .flatMap(state -> Stream.ofNullable(state.schema()))
-            .flatMap(schema -> schema.types().stream())
-            .map(type -> type.unquotedName().name())
-            .collect(Collectors.toSet());
-    return savedViews.get().stream()
-        .map(SavedView::name)
-        .filter(typeNames::contains)
-        .map(name -> new TableName("public", name))
-        .collect(Collectors.toSet());
   }
 
   private void publishState(String source, SourceState state) {

@@ -49,7 +49,7 @@ public final class SourceChecker {
     Map<String, Inspection> results =
         inspections.mapServers(config.listServers(), this::inspectServer);
     Map<String, SourceState> states = Maps.transformValues(results, Inspection::state);
-    Catalog catalog = CatalogMerger.mergeCatalog(config, states, Set.of(), null);
+    Catalog catalog = CatalogMerger.mergeCatalog(config, states, null);
     for (ServerConfig server : config.listServers()) {
       reportServer(
           server,

@@ -183,7 +183,6 @@ public final class Node implements AutoCloseable {
             telemetry::getClusterStatus,
             metrics);
     closer.register(clients::close);
-    catalogService.reserveViewNames(cluster.getViewStore());
     catalogService.addListener(clients::installCatalog);
 
     exchange.start();

@@ -1,0 +1,13 @@
+# sources-48: dropping a saved view gave one source's enum the name of another's
+
+**Found by** an independent test of the attempted fix of clients-47, which had caused it.
+
+**How it showed.** After `DROP VIEW priority`, another session's temporary table sorted its enum in the order of another source's.
+
+**Cause.** Imported types were renumbered when the saved views changed, and temporary tables and views refer to types by name.
+
+**Fix.** The attempt was undone: saved views no longer affect the names of types. The same shift remains when the first source stops using its type.
+
+**Test.** `ImportedTypesTest.droppingAViewRenamesNoType`, which failed without the fix.
+
+**Cost.** clients-47 is open again.
