@@ -42,3 +42,16 @@ The failed cell is in bug-K35.md.
 | Three bursts of 200 `dashboard` queries | 42, 13 and 0 refused, although the rest ended within 2.5 s (bug-K53.md) | **Failed** |
 
 The overload of bug-K18.md, which hits new nodes with a mix of large queries, had 2 of 64, 0 of 60 and 7 of 66 accepted queries late in three runs: **failed**.
+
+## Second run
+
+At `30adc076`, after the fix of bug-K53.md, on the same cores. The other four resources were not repeated.
+
+| Load | Result | Verdict |
+|---|---|---|
+| `source` at 2x, 5x and 10x | 137, 165 and 166 accepted, none late | Passed |
+| `source_link` at 2x and 5x | 65 and 63 accepted, none late | Passed |
+| `source_link` at 10x | 76 of 124 accepted queries were late, up to 33 s | **Failed** |
+| `steady`, and three bursts of its short queries | None refused; median estimate error 4% on the steady load | Passed |
+| Six bursts of 200 `dashboard` queries | None refused; the last answers after 2.6 to 3.4 s | Passed |
+| The overload of bug-K18.md, three runs | 6 of 52, 1 of 63 and 2 of 56 accepted queries were late, up to 17 s | **Failed** |

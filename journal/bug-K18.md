@@ -19,6 +19,10 @@
 
 **What remains.** The last runs accepted 43 to 51 queries, so up to 4% of the accepted ones were late, at 13 to 19 s. The goal is 1%. Those that were examined arrived in the first 2 s, and later queries overtook them on links and cores. Serving streams oldest first was not tried: on a slow link it would starve short queries.
 
+Stages beyond the cores now also queue for expiring permits (`OperatorSlotsTest`), and a node or link that is refusing counts the age of its oldest short stage as a wait. Six later runs on five cores accepted 52 to 66 queries, of which 2, 0, 7, 6, 1 and 2 were late: up to 12%. About 30 are accepted in the first 3 s, and they share the cores for 14 to 17 s, so the predicted wait at that time is too low.
+
+**Failed attempt.** Half of the accepted queries switched plans, and one late query discarded 7 s of work that way, because operators run at a low priority and so do not count as saturating the cores. Stopping reviews for timing while any node refuses queries lowered that share to a third, but 1, 3, 8 and 3 queries were late. It was undone.
+
 **Test.** `AdmissionControllerTest.refusesLargeQueriesWhoseTransfersExceedTheNodesCpu` and `refusesLargeQueriesWhileEarlierOnesAreOverdueOnBusyCores`. `OpenOverloadBugsTest.newNodeRefusesLargeQueriesAtOnceOrAnswersThemInTime` shows what remains.
 
 **Cost.** About 70% of that load is refused; at 2 a second, none was. While four large queries saturate a coordinator, it switches plans only for wrong row counts.

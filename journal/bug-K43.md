@@ -6,6 +6,6 @@
 
 **Cause.** Suspected: slowdown estimates of up to 35 beside merged statements.
 
-**Fix.** None was tried.
+**Fix.** That of bug-K53.md removes the suspected cause, but not the drift. In one run afterwards, with separate cores for nodes and servers, 21 of 32 seconds were within 10 points, and 28 of 30 before the slowdown.
 
 **Test.** None besides the experiment, which takes two minutes. `experiment herding --replicas --workload dashboard --sources 1 --duration-s 70 --warmup-s 15` repeated it on three cores, which nodes and servers shared: 14 of 32 seconds, and only 18 of 29 before the slowdown. The simulator keeps the share within 10 points in every second, but it has neither merged scans nor late binding.
