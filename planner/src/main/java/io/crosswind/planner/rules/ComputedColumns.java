@@ -2,6 +2,7 @@ package io.crosswind.planner.rules;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosswind.planner.algebra.AggregateCall;
 import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
@@ -90,7 +91,16 @@ final class ComputedColumns {
           case Join join -> join.kind() != JoinKind.FULL;
           // The direct arguments of an ordered-set aggregate may use only keys.
           case Aggregate aggregate ->
-              aggregate.calls().stream().allMatch(call -> call.order().isEmpty());
+              aggregate.calls().stream()
+                  .filter(AggregateCall::isWithinGroup)
+                  .flatMap(call -> call.arguments().stream())
+                  .noneMatch(this::containsDefinition);
+          // A frame's offsets may use no column.
+          case Window window ->
+              window.listFrames().stream()
+                  .flatMap(frame -> Stream.of(frame.start(), frame.end()))
+                  .flatMap(bound -> Stream.ofNullable(bound.offset()))
+                  .noneMatch(this::containsDefinition);
           default -> false;
         };
     if (!acceptsColumns) {
@@ -98,11 +108,19 @@ final class ComputedColumns {
     }
     List<Relation> inputs = new ArrayList<>(Relations.listInputs(operator));
     boolean hasFilter =
-        operator instanceof Aggregate aggregate
-            && aggregate.calls().stream().anyMatch(call -> call.filter() != null);
+        switch (operator) {
+          case Aggregate aggregate ->
+              aggregate.calls().stream().anyMatch(call -> call.filter() != null);
+          case Window window -> window.calls().stream().anyMatch(call -> call.filter() != null);
+          default -> false;
+        };
     Relation rewritten =
         Relations.mapScalars(operator, scalar -> rewriteScalar(scalar, inputs, hasFilter));
     return Relations.project(Relations.withInputs(rewritten, inputs), operator.columns());
+  }
+
+  private boolean containsDefinition(Scalar scalar) {
+    return Scalars.contains(scalar, node -> definitionFinder.apply(node).isPresent());
   }
 
   /**

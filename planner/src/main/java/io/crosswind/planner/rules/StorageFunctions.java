@@ -8,6 +8,7 @@ import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Call;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
@@ -57,15 +58,24 @@ public final class StorageFunctions {
         && FUNCTION_NAMES.contains(routine.name());
   }
 
-  /** Skips the casts that leave the argument's bytes unchanged. */
+  /** Skips the casts and COLLATE clauses that leave the argument's bytes unchanged. */
   private static Scalar getArgument(Scalar call) {
     Scalar argument = Scalars.listOperands(call).getFirst();
-    return isBinaryCast(argument) ? getArgument(argument) : argument;
+    boolean isCollate =
+        argument instanceof Scalar.Template template
+            && template.texts().getLast().matches(" COLLATE [^)]*\\)");
+    return isCollate || isBinaryCast(argument) ? getArgument(argument) : argument;
   }
 
   private static boolean isBinaryCast(Scalar scalar) {
     return scalar instanceof Call(var routine, _, _)
         && List.of(Routine.BINARY_CAST, Routine.DOMAIN_CAST).contains(routine.implementation());
+  }
+
+  /** Such a cast returns its operand itself if that fits. */
+  private static boolean isLengthCast(Call call) {
+    return call.routine().syntax() == Routine.Syntax.CAST
+        && Types.hasSameBase(call.type(), call.arguments().getFirst().type());
   }
 
   private static Optional<ComputedColumns.Definition> findDefinition(
@@ -88,7 +98,7 @@ public final class StorageFunctions {
         && switch (value) {
           case Variable variable ->
               !Relations.contains(root, operator -> computesVariable(operator, variable, root));
-          case Call _ when !isBinaryCast(value) -> false;
+          case Call call when !isBinaryCast(call) && !isLengthCast(call) -> false;
           case Scalar.Subquery _ -> true;
           default -> Scalars.listOperands(value).stream().anyMatch(each -> mayBeStored(each, root));
         };

@@ -19,3 +19,7 @@ SELECT pg_column_size(array_agg(id)) FROM storage_notes;
 
 -- So they do below an outer join.
 SELECT o.id, pg_column_size(note) FROM other o LEFT JOIN storage_notes n ON n.id = o.id + 2;
+
+-- So they do in windows, beside ordered aggregates and under COLLATE.
+SELECT id, sum(pg_column_size(note)) OVER (), lag(pg_column_size(note COLLATE "C")) OVER (ORDER BY id) FROM storage_notes;
+SELECT sum(pg_column_size(note)), array_agg(pg_column_size(note) ORDER BY id), percentile_disc(0.5) WITHIN GROUP (ORDER BY pg_column_size(note)) FROM storage_notes;
