@@ -8,8 +8,10 @@
 and had the same order. The 0A000 of an invalid unit of `date_trunc` was not retried at all.
 
 **Fix.** In that plan, such a condition reads a column of each table to its left (`LateConditions.preserveJoinOrder`). A barrier would also
-keep WHERE from the scans, and so cause other errors. A permanent 0A000 is retried like a data error.
+keep WHERE from the scans, and so cause other errors. A permanent 0A000 is retried like a data error, and so is 42601,
+which a later run found for an invalid `tsquery`.
 
-**Test.** `SourceSemanticsTest.leftJoinConditionDoesNotFailOnRowsThatAnEarlierJoinRemoves`.
+**Test.** `SourceSemanticsTest.leftJoinConditionDoesNotFailOnRowsThatAnEarlierJoinRemoves`;
+`StageErrorTest.syntaxErrorInTheValueOfAnExcludedRowIsRetried`.
 
-**Cost.** A query that fails with 0A000 while it runs is tried up to three times. Not measured.
+**Cost.** A query that fails with 0A000 or 42601 while it runs is tried up to three times. Not measured.

@@ -15,11 +15,33 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A failed execution closes its spools while the client's thread may be reading them. */
+/** Tests what a client receives after a stage has failed. */
 class StageErrorTest {
   private static final int CONNECTION_COUNT = 12;
   private static final int QUERY_COUNT_PER_CONNECTION = 150;
 
+  @Test
+  void syntaxErrorInTheValueOfAnExcludedRowIsRetried(@TempDir Path directory) throws IOException {
+    try (var server = new TestPostgres(TestNode.openDirectory(directory).resolve("source"))) {
+      server.executeScript("postgres", "CREATE DATABASE a");
+      server.executeScript(
+          "a",
+          """
+          CREATE TABLE searches AS
+            SELECT id, CASE WHEN id = 1 THEN 'a' ELSE 'a b' END AS query FROM generate_series(1, 30) id;
+          CREATE TABLE clicks AS SELECT 1 AS id FROM generate_series(1, 5000)
+          """);
+      try (var node = new TestNode(directory.resolve("node"), server, List.of("a"), "")) {
+        node.awaitTable("a.clicks");
+        assertThat(
+                node.query(
+                    "SELECT count(*) FROM a.searches JOIN a.clicks USING (id) WHERE numnode(query::tsquery) = 1"))
+            .isEqualTo("5000");
+      }
+    }
+  }
+
+  /** A failed execution closes its spools while the client's thread may be reading them. */
   @Test
   void clientReceivesTheErrorOfTheFailedStage(@TempDir Path directory) throws IOException {
     try (var server = new TestPostgres(TestNode.openDirectory(directory).resolve("source"))) {

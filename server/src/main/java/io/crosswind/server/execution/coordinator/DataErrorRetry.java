@@ -34,10 +34,11 @@ final class DataErrorRetry {
 
   /** Returns whether {@code error} is a data error of a plan that had rewrites. */
   static boolean isApplicable(QueryError error, QueryRequest request) {
-    // An invalid unit of date_trunc or extract is "not supported".
+    // An invalid unit of date_trunc is "not supported", and an invalid tsquery a syntax error.
     boolean isUnsupportedValue =
         error.kind() == QueryError.Kind.PERMANENT
-            && error.sqlState().equals(SqlState.FEATURE_NOT_SUPPORTED);
+            && List.of(SqlState.FEATURE_NOT_SUPPORTED, SqlState.SYNTAX_ERROR)
+                .contains(error.sqlState());
     return (isUnsupportedValue || ERROR_CLASSES.stream().anyMatch(error.sqlState()::startsWith))
         && !request.options().disabledRewrites().contains(ALL_REWRITES);
   }
