@@ -17,6 +17,7 @@ inequality alone stays open where the private PostgreSQL runs it: an index there
 The usual remedy for underestimates, `enable_nestloop = off`, is already set on nodes, and would cost sources their index lookups.
 
 **Test.** `CasesTest.joinsOnADisjunctionWithinTheTimeoutUnderEveryPlan`, which was an expected failure.
+`joinsOnAnInequalityWithinTheTimeoutUnderEveryPlan` is one: its chosen plan is fast, and a random plan times out.
 
 **Cost.** The inputs of such a join are loaded into tables and indexed; not measured. bug-engine-8.md and bug-K32.md each fix another cause
 of this symptom.

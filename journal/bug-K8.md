@@ -13,6 +13,6 @@ If a query scans one such table once, at one source, its own `now()` becomes a c
 reach the call, or the table is read twice, the query fails with 0A000. Two such tables, or partitions, still each see their statement's start.
 
 **Test.** `SchemaImportTest.policyWithItsOwnClockIsNotCombinedWithAnotherClock`, `SourceSemanticsTest.queryWithTwoClocksIsRefused` and
-`IncompleteCatalogTest.functionThatBuildsItsClockCallHasNoSecondClock`.
+`IncompleteCatalogTest.functionThatBuildsItsClockCallHasNoSecondClock`. `SourceSemanticsTest.policiesOfTwoTablesSeeOneClock` is expected to fail.
 
 **Cost.** Those queries are refused, even if the function never reads the clock; a parameter in place of `now()` works.

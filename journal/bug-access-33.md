@@ -11,14 +11,15 @@ A second independent test broke it both ways. A grant on a filtering view opened
 refused results of unchanged granted views (operations-64).
 
 **Fix.** The analysis alone decides if the SQL names only tables and granted views. With another configured view, or a saved one of 0.2.0
-(access-40, which only the tester's script checks), each table of
+(access-40), each table of
 the stages must be readable or be one of the analysis. If a name is gone, or a view was saved since the upgrade, each must be readable by its own
 grant. If the stages then name no table of a source, all its views must be.
 
 **Limit.** 0.2.0 recorded nothing else. A user who drops or replaces a saved view over a granted view loses its old results. A source view whose
 definition stands in a stage, beside another table's name, is checked only by the analysis. Both end with the results' retention.
 
-**Test.** `UpgradeTest.checksAResultOfEarlierReleaseByTheTablesThatItRead`, `refusesAResultOfEarlierReleaseWhoseTableIsOnlyBelowAnotherGrantedView` and
-`servesAResultOfEarlierReleaseWhoseGrantedViewReadsOtherTablesNow`, which failed without the fixes.
+**Test.** `UpgradeTest.checksAResultOfEarlierReleaseByTheTablesThatItRead`, `refusesAResultOfEarlierReleaseWhoseTableIsOnlyBelowAnotherGrantedView`,
+`refusesAResultOfEarlierReleaseWhoseViewThatReleaseReplaced` (access-40) and `servesAResultOfEarlierReleaseWhoseGrantedViewReadsOtherTablesNow`, which failed without the fixes.
+`refusesAResultOfEarlierReleaseWhoseDroppedViewJoinedARevokedSourceView` is expected to fail.
 
 **Cost.** Each read of such a result searches its stages for the catalog's tables. Not measured.

@@ -9,5 +9,6 @@ changed its count.
 row, which does gain columns, it is unavailable until it is replaced.
 
 **Test.** `SessionEquivalenceTest#viewNeverAddsColumnToWholeRowOfJoin` and `#viewKeepsWholeRowOfJoinAfterAddedColumn`.
+`#viewKeepsWholeRowsOfJoinAndTableAfterAddedColumn` is expected to fail.
 
 **Cost.** Not measured.

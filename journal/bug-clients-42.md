@@ -20,7 +20,8 @@ the saved text with the recorded types, the view fails with 55000.
 | clients-62 | A view failed once its column's earlier type was dropped. | The recorded types are needed only for a relative time. |
 
 Writing their tests showed that the rename of a column made the views of all later columns unavailable. New columns are now added last.
-A temporary table's `DEFAULT` that selects a field of a composite constant still shifts; no fix was attempted.
+A temporary table's `DEFAULT` that selects a field of a composite constant shifted too, because the table recorded only its columns' types. It now also
+records those in its defaults, constraints and indexes, and fails with 55000 once their attributes or enum labels change.
 
 **Views of 0.2.0** have no client's text. After such a change they fail with 55000 if they cast an expression to anything but `text` or `numeric`.
 A cast that the parser dropped, or a literal that it truncated, is not stored anywhere, so no fix is possible for those. Failing every such view
@@ -28,6 +29,7 @@ was rejected: most are right, and widening is the documented migration.
 
 **Test.** `SessionEquivalenceTest#viewMeansItsOwnTextAfterColumnsAreWidened`, `#viewWithRelativeTimeFailsOnlyIfAColumnThatItReadsIsWidened` and
 `ViewMigrationTest#viewOfEarlierReleaseKeepsNoCastThatMayRoundAWidenedColumn`, which failed without the fix. So did
-`#viewMeansItsOwnTextAfterItsTypesAreReplaced`, `#viewKeepsTheFieldsOfARowConstantWhenAColumnMoves` and `#viewSurvivesTheRenameOfAnEarlierColumn`.
+`#viewMeansItsOwnTextAfterItsTypesAreReplaced`, `#viewKeepsTheFieldsOfARowConstantWhenAColumnMoves`, `#viewSurvivesTheRenameOfAnEarlierColumn` and
+`#neverRebindsTheConstantsOfATemporaryTablesDefinition`. `UpgradeTest#viewOfEarlierReleaseKeepsARedundantCastAfterItsColumnIsWidened` is expected to fail.
 
 **Cost.** The log holds each view's text twice, which counts against the limit for all views. Installing a view reads its inputs' columns once more. Not measured.

@@ -5,9 +5,8 @@ execution.
 
 **Cause.** The statement kept the type's old OID.
 
-**Fix.** Bind resolves such types by name again. A driver that has cached the OID itself, and declares it in a
-new statement, must still reconnect.
+**Fix.** Bind resolves such types by name again. Since bug-K12.md, a type keeps its OID across restarts, so a driver may cache it.
 
-**Test.** `LongSessionTest#executesPreparedStatementAfterItsParameterTypeGotAnotherOid`.
+**Test.** `LongSessionTest#executesPreparedStatementAfterItsParameterTypeGotAnotherOid` and `#acceptsTypeOidThatDriverCachedBeforeRestart`.
 
 **Cost.** Two local round trips for each parameter of an imported type.

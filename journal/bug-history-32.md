@@ -9,6 +9,6 @@
 **Fix.** Once the gateway has failed, a proof is awaited for 4 s in all, and the source then counts as unreachable. Less would not
 outlast the detection of a paused gateway, whose source is healthy. Even 4 s did not always (bug-history-35.md).
 
-**Test.** `CatalogServiceTest.proofIsNotAwaitedLongWhileItsSourceHasNoGateway`.
+**Test.** `CatalogServiceTest.proofIsNotAwaitedLongWhileItsSourceHasNoGateway`. `outageOfARegionDelaysAProofByUnderASecond` is expected to fail.
 
 **Cost.** The lookups still wait up to 4 s at the start of an outage.

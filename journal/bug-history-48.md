@@ -13,5 +13,6 @@ What remains: if the primary's clock is ahead of both, a commit that is first ob
 stream, and a new gateway for one lag limit. Dropping the commit's time as a proof would make every log-shipping standby unreadable.
 
 **Test.** `SkewedStandbyTest`, whose three passing cases failed without the fix. The finder's two cases hold.
+`firstMeasurementIsRightIfTheClockOfTheNodeIsBehindToo` is expected to fail.
 
 **Cost.** A node whose clock is ahead by more than the limit does not read a standby that is not streaming.

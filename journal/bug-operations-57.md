@@ -14,5 +14,6 @@ A gateway without a responsive session no longer answers from its last failure. 
 that answers, waits for a session or for a failed attempt that began after the query. A source that stays unreachable must keep its proof (bug-K6.md).
 
 **Test.** `IncompleteCatalogTest.lockedPartitionIsSkippedAfterUnrelatedDdl` and `returnedPartitionIsNotSkippedByADroppedConstraint`.
+`lockedPartitionIsSkippedAfterDdlOnItsConstraints` shows what remains.
 
 **Cost.** While a source is silent, each query that skips it waits for one or two pings, of 200 ms plus the round trip.

@@ -13,3 +13,4 @@
 **Cost.** That error comes 0.5 s later.
 
 **Open.** The log entry's limit is unchanged; docs/clients.md now lists it.
+`SessionEquivalenceTest.readsASourceWithAStatementAtTheLimitOfCharacters` is expected to fail.

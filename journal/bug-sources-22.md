@@ -12,5 +12,6 @@ the plan uses the type on a node: one of a computed value, one to the type, a gu
 of a join.
 
 **Test.** `SourceSemanticsTest.userDefinedCastOfAColumnRunsInItsScan`, `SchemaImportTest.userDefinedCastRunsOnlyAtItsSource`.
+`SourceSemanticsTest.userDefinedCastRunsAboveAnOuterJoin` is expected to fail.
 
 **Cost.** The cast may run for rows that a node removes later. Not measured.

@@ -13,4 +13,4 @@ An independent check of clients' records under faults left these leads without s
 
 From the code, 42501 is also possible if a configured view or the user's grants change between a query's analysis and its check of the grants. That was not reproduced.
 
-From the code, `statement_timeout` still does not interrupt an analysis that waits for the latest views or a source's schema, or the probe of `skip_unreachable_partitions`. An HTTP query's timeout is also reported late while its coordinator's failure is being detected.
+For the waits of an analysis, see bug-analysis-timeout.md. From the code, an HTTP query's timeout is reported late while its coordinator's failure is being detected.

@@ -2,6 +2,7 @@ package io.crosswind.server.concurrent;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * closes the socket that a virtual thread is reading.
  */
 public final class CancellationToken {
+  private static final QueryError STATEMENT_TIMEOUT =
+      QueryError.of(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
+
   private final Set<Runnable> callbacks = new LinkedHashSet<>();
   private volatile @Nullable QueryError reason;
 
@@ -106,6 +110,27 @@ public final class CancellationToken {
         var _ = onCancel(() -> child.cancel(Objects.requireNonNull(reason)))) {
       return action.apply(child);
     }
+  }
+
+  /** Like {@link #runWithTimeout}, for a {@code statement_timeout}, which is 0 for none. */
+  public <T> T runWithStatementTimeout(long timeoutMillis, Function<CancellationToken, T> action) {
+    return timeoutMillis > 0
+        ? runWithTimeout(timeoutMillis, () -> STATEMENT_TIMEOUT, action)
+        : action.apply(this);
+  }
+
+  /** Runs {@code task} on a virtual thread and waits for it. A cancellation ends only the wait. */
+  public <T> T awaitTask(Supplier<T> task) {
+    throwIfCancelled();
+    return await(CompletableFuture.supplyAsync(task, Thread::startVirtualThread));
+  }
+
+  public void awaitTask(Runnable task) {
+    var _ =
+        awaitTask(() -> {
+          task.run();
+          return true;
+        });
   }
 
   private synchronized void removeCallback(Runnable callback) {

@@ -1,6 +1,5 @@
 package io.crosswind.server.concurrent;
 
-import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import java.time.Duration;
@@ -22,8 +21,6 @@ public final class FairExecutor {
   private static final Duration MIN_QUEUE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
   private static final Duration MAX_TASK_TIME = Duration.ofSeconds(30);
-  private static final QueryError STATEMENT_TIMEOUT =
-      QueryError.of(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
 
   /** Parsers and rewrites recurse over a query's nesting. The stack is committed on demand. */
   private static final long STACK_BYTE_COUNT = 16L << 20;
@@ -66,10 +63,8 @@ public final class FairExecutor {
       CancellationToken cancellation,
       Supplier<T> task) {
     if (statementTimeoutMillis > 0) {
-      return cancellation.runWithTimeout(
-          statementTimeoutMillis,
-          () -> STATEMENT_TIMEOUT,
-          token -> runTask(user, maxQueueMillis, 0, token, task));
+      return cancellation.runWithStatementTimeout(
+          statementTimeoutMillis, token -> runTask(user, maxQueueMillis, 0, token, task));
     }
     long timeoutMillis = Math.max(MIN_QUEUE_TIMEOUT.toMillis(), maxQueueMillis);
     FairSemaphore.Permit permit =

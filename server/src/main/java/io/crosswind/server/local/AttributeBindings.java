@@ -24,10 +24,10 @@ public final class AttributeBindings {
     return readAttributes(pipeline, EnumLabelBindings.VIEW_TYPES_SQL, "relkind = 'c'", quotedName);
   }
 
-  /** Returns the attribute names of each composite type in the columns of {@code quotedName}. */
+  /** Returns the attribute names of each composite type in the definition of {@code quotedName}. */
   public static Map<String, List<String>> readTableAttributes(
       PipelineExecutor pipeline, String quotedName) {
-    return readAttributes(pipeline, EnumLabelBindings.COLUMN_TYPES_SQL, "true", quotedName);
+    return readAttributes(pipeline, EnumLabelBindings.TABLE_TYPES_SQL, "true", quotedName);
   }
 
   /**

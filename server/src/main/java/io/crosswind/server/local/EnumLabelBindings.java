@@ -40,8 +40,16 @@ public final class EnumLabelBindings {
       TYPES_SQL.formatted(
           "SELECT refobjid FROM pg_rewrite r JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid"
               + " WHERE ev_class = to_regclass($1) AND refclassid = 'pg_type'::regclass");
-  static final String COLUMN_TYPES_SQL =
-      TYPES_SQL.formatted("SELECT atttypid FROM pg_attribute WHERE attrelid = to_regclass($1)");
+
+  /** The types of a table's columns, and those in its defaults, constraints and indexes. */
+  static final String TABLE_TYPES_SQL =
+      TYPES_SQL.formatted(
+          """
+          SELECT atttypid FROM pg_attribute WHERE attrelid = to_regclass($1)
+          UNION SELECT on_type.refobjid FROM pg_depend on_table JOIN pg_depend on_type USING (classid, objid)
+            WHERE on_table.refclassid = 'pg_class'::regclass AND on_table.refobjid = to_regclass($1)
+              AND on_type.refclassid = 'pg_type'::regclass\
+          """);
 
   private EnumLabelBindings() {}
 
@@ -59,12 +67,12 @@ public final class EnumLabelBindings {
     return labelsById;
   }
 
-  /** Returns, by ID, all labels of the enums in the columns of the table {@code quotedName}. */
+  /** Returns, by ID, all labels of the enums in the definition of the table {@code quotedName}. */
   public static Map<String, String> readTableLabels(
       PipelineExecutor pipeline, String quotedName, Catalog catalog) {
     return collectLabels(
         pipeline
-            .executePipeline(List.of(Command.of(COLUMN_TYPES_SQL, quotedName)))
+            .executePipeline(List.of(Command.of(TABLE_TYPES_SQL, quotedName)))
             .getFirst()
             .getRows(),
         catalog);

@@ -1,5 +1,6 @@
 package io.crosswind.server.node;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.server.admission.AdmissionController;
@@ -214,6 +215,11 @@ public final class Node implements AutoCloseable {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  @VisibleForTesting
+  Cluster getCluster() {
+    return cluster;
   }
 
   /** Applies a changed configuration file. */

@@ -1,5 +1,6 @@
 package io.crosswind.server.pgwire;
 
+import com.google.common.collect.EvictingQueue;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.config.NodeConfig;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,12 +32,25 @@ final class CancelRegistry {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final int SEQUENCE_BIT_COUNT = 20;
   private static final int NODE_HASH_COUNT = 1 << 10;
+  private static final int MAX_DELIVERY_ID_COUNT = 64;
 
-  private final Map<CancelRequest, Runnable> cancelActions = new ConcurrentHashMap<>();
+  private final Map<CancelRequest, Target> targets = new ConcurrentHashMap<>();
   private final AtomicInteger sequence = new AtomicInteger();
   private final SecureRandom random = new SecureRandom();
   private final Exchange exchange;
   private final Membership membership;
+
+  /** A session, with the IDs of the latest forwarded requests that it has received. */
+  private record Target(Runnable cancelAction, Queue<Long> deliveryIds) {
+    synchronized void cancelOnce(long deliveryId) {
+      if (deliveryId == 0) {
+        cancelAction.run();
+      } else if (!deliveryIds.contains(deliveryId)) {
+        deliveryIds.add(deliveryId);
+        cancelAction.run();
+      }
+    }
+  }
 
   CancelRegistry(Exchange exchange, Membership membership) {
     this.exchange = exchange;
@@ -48,12 +63,12 @@ final class CancelRegistry {
         (hashNode(membership.getLocalNode()) << SEQUENCE_BIT_COUNT)
             | Math.floorMod(sequence.incrementAndGet(), 1 << SEQUENCE_BIT_COUNT);
     var key = new CancelRequest(processId, random.nextInt());
-    cancelActions.put(key, cancelAction);
+    targets.put(key, new Target(cancelAction, EvictingQueue.create(MAX_DELIVERY_ID_COUNT)));
     return key;
   }
 
   void removeSession(CancelRequest key) {
-    cancelActions.remove(key);
+    targets.remove(key);
   }
 
   /**
@@ -64,23 +79,24 @@ final class CancelRegistry {
     if (cancelLocally(request)) {
       return;
     }
+    CancelRequest forwarded = request.withDeliveryId(random.nextLong(1, Long.MAX_VALUE));
     List<CompletableFuture<Void>> deliveries = new ArrayList<>();
     for (NodeConfig node : membership.listNodes()) {
       if (hashNode(node.id()) == request.processId() >>> SEQUENCE_BIT_COUNT) {
         deliveries.add(
             CompletableFuture.runAsync(
-                () -> deliverRequest(node.id(), request), Thread::startVirtualThread));
+                () -> deliverRequest(node.id(), forwarded), Thread::startVirtualThread));
       }
     }
     deliveries.forEach(CompletableFuture::join);
   }
 
   private boolean cancelLocally(CancelRequest request) {
-    Runnable cancelAction = cancelActions.get(request);
-    if (cancelAction != null) {
-      cancelAction.run();
+    Target target = targets.get(request.withDeliveryId(0));
+    if (target != null) {
+      target.cancelOnce(request.deliveryId());
     }
-    return cancelAction != null;
+    return target != null;
   }
 
   private void deliverRequest(String node, CancelRequest request) {

@@ -118,7 +118,8 @@ public final class QueryDispatcher {
                 query,
                 pinViews(query, QueryContext.EMPTY),
                 parameterValues,
-                receivedNanos));
+                receivedNanos,
+                new CancellationToken()));
     return queryService.submitQuery(attachSubmitter("query", client, request), idempotencyKey);
   }
 
@@ -129,7 +130,7 @@ public final class QueryDispatcher {
 
   /** Returns the tables and views that the client may read, with their columns, as JSON. */
   public String describeTables(Client client) {
-    installLatestViews();
+    var _ = views.installLatestViews();
     return evaluator.describeTables(accessControl.getUser(client).name(), createDefaultSettings());
   }
 
@@ -182,8 +183,8 @@ public final class QueryDispatcher {
   }
 
   /** Installs every committed change of the saved views. Throws 57P03 without a quorum. */
-  void installLatestViews() {
-    var _ = views.installLatestViews();
+  void installLatestViews(SessionParameters parameters, CancellationToken cancellation) {
+    var _ = views.awaitLatestViews(parameters, cancellation);
   }
 
   QueryRequest createRequest(
@@ -192,7 +193,8 @@ public final class QueryDispatcher {
       AnalyzedQuery query,
       QueryContext context,
       List<@Nullable String> parameterValues,
-      long receivedNanos) {
+      long receivedNanos,
+      CancellationToken cancellation) {
     QueryRequest request =
         session.createRequest(client, query, context, parameterValues, receivedNanos);
     if (config.get().limits().maxEstimateMs() > 0
@@ -207,12 +209,17 @@ public final class QueryDispatcher {
             request
                 .origin()
                 .withSkippedSources(
-                    UnreachablePartitions.findSources(query, clusterStatus.get()).stream()
-                        .filter(source -> !queryService.isSourceReachable(source))
-                        .toList()),
+                    cancellation.runWithStatementTimeout(
+                        session.getTimeoutMillis(), token -> listUnreachableSources(query, token))),
             query,
             parameterValues)
         : request;
+  }
+
+  private List<String> listUnreachableSources(AnalyzedQuery query, CancellationToken cancellation) {
+    return UnreachablePartitions.findSources(query, clusterStatus.get()).stream()
+        .filter(source -> !cancellation.awaitTask(() -> queryService.isSourceReachable(source)))
+        .toList();
   }
 
   /** Returns the default parameters with {@code assignments} applied like SET. */

@@ -133,17 +133,21 @@ final class RequestFactory {
           queryService.admitAnalysis(
               user,
               () ->
-                  analyzeWithRefresh(
-                      text.sql(),
-                      settings,
-                      context,
-                      () ->
-                          runAnalysis(
-                              user,
-                              config.get().limits().maxQueueMs(),
-                              timeoutMillis,
-                              cancellation,
-                              analysis)));
+                  cancellation.runWithStatementTimeout(
+                      timeoutMillis,
+                      token ->
+                          analyzeWithRefresh(
+                              text.sql(),
+                              settings,
+                              context,
+                              token,
+                              () ->
+                                  runAnalysis(
+                                      user,
+                                      config.get().limits().maxQueueMs(),
+                                      0,
+                                      token,
+                                      analysis))));
     } catch (QueryException failure) {
       throw text.relocateError(failure);
     }
@@ -221,6 +225,7 @@ final class RequestFactory {
       String sql,
       SessionSettings settings,
       QueryContext context,
+      CancellationToken cancellation,
       Supplier<AnalyzedQuery> analysis) {
     views.refreshBarriers();
     long viewVersion = views.getInstalledVersion();
@@ -240,7 +245,8 @@ final class RequestFactory {
                 && sqlState.matches("(42|22|0A).*")
                 && !sqlState.equals(SqlState.SYNTAX_ERROR);
         hasLatestViews |= mayDependOnViews;
-        if (mayDependOnViews && views.installLatestViews().version() != viewVersion) {
+        if (mayDependOnViews
+            && cancellation.awaitTask(views::installLatestViews).version() != viewVersion) {
           continue;
         }
         if (hasLatestSchema || !STALE_CATALOG_STATES.contains(sqlState)) {
@@ -251,7 +257,9 @@ final class RequestFactory {
             sqlState.equals(SqlState.CANNOT_CONNECT_NOW)
                 ? failure.getError().message().replaceFirst("(?s).*source \"([^\"]*)\".*", "$1")
                 : "";
-        queryService.refreshSchema(String.join(" ", sql, settings.searchPath(), missingSource));
+        cancellation.awaitTask(() ->
+            queryService.refreshSchema(
+                String.join(" ", sql, settings.searchPath(), missingSource)));
         hasLatestSchema = true;
         continue;
       }
@@ -261,13 +269,13 @@ final class RequestFactory {
               ? Set.of()
               : EnvironmentDependencies.findEnumeratedTypes(query.relation(), query.catalog());
       if (!enumeratedTypes.isEmpty()) {
-        queryService.refreshEnums(enumeratedTypes);
+        cancellation.awaitTask(() -> queryService.refreshEnums(enumeratedTypes));
         hasLatestLabels = true;
         continue;
       }
       if (hasLatestViews
           || !views.mayDependOnSavedViews(query, settings, context)
-          || views.installLatestViews().version() == viewVersion) {
+          || cancellation.awaitTask(views::installLatestViews).version() == viewVersion) {
         return query;
       }
       hasLatestViews = true;
@@ -319,6 +327,7 @@ final class RequestFactory {
             origin.sql(),
             origin.settings(),
             origin.context(),
+            new CancellationToken(),
             () -> analysis.apply(days.replaceInSql(origin.sql(), analysis)));
     return completeRequest(
         new Client(origin.user(), "cluster", ""),

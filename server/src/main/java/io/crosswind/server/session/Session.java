@@ -74,7 +74,7 @@ public final class Session implements AutoCloseable {
             () ->
                 new TableEditor(
                     dispatcher.getEvaluator(), client.userName(), getParameters(), request),
-            dispatcher::installLatestViews,
+            () -> dispatcher.installLatestViews(getParameters(), request),
             () -> dispatcher.createMemoryAccount(client),
             notices);
   }
@@ -456,7 +456,8 @@ public final class Session implements AutoCloseable {
                     portal.getStatement() instanceof Statement.TableWrite,
                     portal.includesText),
             portal.parameterValues,
-            receivedNanos);
+            receivedNanos,
+            request);
     List<String> skippedSources = created.origin().skippedSources();
     if (!skippedSources.isEmpty()) {
       notices.accept(

@@ -13,6 +13,7 @@ import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.cluster.SavedView;
 import io.crosswind.server.cluster.ViewSnapshot;
 import io.crosswind.server.cluster.ViewStore;
+import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ViewConfig;
 import io.crosswind.server.lexer.SqlLexer;
@@ -159,6 +160,14 @@ public final class ViewCatalog {
       installViews();
     }
     return snapshot;
+  }
+
+  /**
+   * Like {@link #installLatestViews}; a cancellation or {@code statement_timeout} ends the wait.
+   */
+  ViewSnapshot awaitLatestViews(SessionParameters parameters, CancellationToken cancellation) {
+    return cancellation.runWithStatementTimeout(
+        parameters.getTimeoutMillis(), token -> token.awaitTask(this::installLatestViews));
   }
 
   /** Returns whether a change of a saved view outside {@code context} can change the answer. */

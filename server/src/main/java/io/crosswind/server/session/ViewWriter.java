@@ -47,7 +47,8 @@ record ViewWriter(
           "cannot execute %s in a read-only transaction".formatted(statement.command()));
     }
     PendingViews pending = transaction.getViews();
-    Map<String, SavedView> current = pending.applyTo(views.installLatestViews().views());
+    Map<String, SavedView> current =
+        pending.applyTo(views.awaitLatestViews(transaction.getParameters(), cancellation).views());
     transaction.changeViews(
         switch (statement) {
           case Statement.CreateView create ->

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.crosswind.server.IntermittentFailure;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
@@ -157,6 +158,18 @@ class IncompleteCatalogTest {
     try (PostgresConnection migration = server.openConnection("us")) {
       migration.executeScript(
           "BEGIN; ALTER TABLE parcels ADD note text; COMMIT; BEGIN; LOCK parcels");
+      assertThat(node.query("SELECT count(*) FROM parcels WHERE region = 'eu'")).isEqualTo("1");
+    }
+  }
+
+  @Test
+  @IntermittentFailure("PostgreSQL needs the table's lock to prove its values again")
+  void lockedPartitionIsSkippedAfterDdlOnItsConstraints() throws IOException {
+    startNode(PARTITIONED_TABLE + "limits: {query_timeout_ms: 3000}\n");
+    awaitAnswer("SELECT count(*) FROM parcels", "2");
+    try (PostgresConnection migration = server.openConnection("us")) {
+      migration.executeScript(
+          "BEGIN; ALTER TABLE parcels ADD CHECK (region <> ''); COMMIT; BEGIN; LOCK parcels");
       assertThat(node.query("SELECT count(*) FROM parcels WHERE region = 'eu'")).isEqualTo("1");
     }
   }

@@ -312,6 +312,46 @@ class SourceSemanticsTest {
   }
 
   @Test
+  @ExpectedToFail(value = "a node lacks the cast's function", withExceptions = AssertionError.class)
+  void userDefinedCastRunsAboveAnOuterJoin() {
+    server.executeScript(
+        "a",
+        """
+        CREATE TYPE severity AS ENUM ('lo');
+        CREATE FUNCTION format_severity(severity) RETURNS text IMMUTABLE LANGUAGE sql RETURN 'Low';
+        CREATE CAST (severity AS text) WITH FUNCTION format_severity;
+        CREATE TABLE alerts AS SELECT 1 AS id, 'lo'::severity AS severity
+        """);
+    node.awaitTable("a.alerts");
+    assertThat(
+            node.query(
+                "SELECT severity::text FROM c.other LEFT JOIN a.alerts USING (id) WHERE id = 1"))
+        .isEqualTo("Low");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a source's transaction time cannot be set",
+      withExceptions = AssertionError.class)
+  void policiesOfTwoTablesSeeOneClock() {
+    for (String source : List.of("a", "c")) {
+      server.executeScript(
+          source,
+          """
+          CREATE TABLE ticks AS SELECT generate_series(0, 999) AS id;
+          ALTER TABLE ticks ENABLE ROW LEVEL SECURITY;
+          CREATE POLICY current_tick ON ticks USING (id = extract(microsecond FROM now())::int % 1000)
+          """);
+      node.awaitTable(source + ".ticks");
+    }
+    // Two clocks select the same row in one of 1,000 queries.
+    for (int seed = 0; seed < PLAN_COUNT; seed++) {
+      assertThat(node.query("SELECT x.id - y.id FROM a.ticks x, c.ticks y", seed))
+          .matches("0|0A000 .*two times.*");
+    }
+  }
+
+  @Test
   void viewWithSystemColumnNamesFollowsItsDefinition() {
     server.executeScript(
         "a",

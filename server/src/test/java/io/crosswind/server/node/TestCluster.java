@@ -3,6 +3,7 @@ package io.crosswind.server.node;
 import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.crosswind.server.cluster.Cluster;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.NodeConfig;
@@ -174,6 +175,10 @@ public final class TestCluster implements AutoCloseable {
     } catch (SQLException failure) {
       return failure.getSQLState() + " " + failure.getMessage();
     }
+  }
+
+  Cluster getCluster(int nodeIndex) {
+    return runningNodes.get(nodeIndex).getCluster();
   }
 
   Path getDataDirectory(int nodeIndex) {

@@ -4,13 +4,21 @@ import static io.crosswind.server.node.TestCluster.queryRows;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.crosswind.server.cluster.QueryLog;
+import io.crosswind.server.cluster.SavedQuery;
+import io.crosswind.server.cluster.SavedView;
+import io.crosswind.server.cluster.ViewTransaction;
 import io.crosswind.server.http.ApiClient;
+import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
+import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.QueryState;
 import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.security.Client;
 import java.io.IOException;
@@ -18,15 +26,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Starts a node on a data directory that the first or the final build of 0.1.0 wrote as {@link
@@ -153,6 +164,158 @@ class UpgradeTest {
         assertThat(client.getPath(CUSTOMERS_PATH).parseJson().path("rows")).hasSize(20);
       }
     }
+  }
+
+  @Test
+  void refusesAResultOfEarlierReleaseWhoseViewThatReleaseReplaced() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1)) {
+      Path usersFile = upgradeWithoutCustomersTable(cluster, "");
+      OutdatedUsersFileTest.writeUser(
+          usersFile, "analyst", TestCluster.PASSWORD, "orders", "crm.customers");
+      try (var client = new ApiClient(cluster, 0, "analyst", TestCluster.PASSWORD);
+          Connection connection = cluster.connect(0, "analyst")) {
+        TestPostgres.waitUntil(() -> client.getPath("/v1/tables").body().contains("joined_on"));
+        saveViewOfEarlierRelease(cluster, "customers", "SELECT orders.id FROM public.orders");
+        assertThat(queryRows(connection, "SELECT count(*) FROM customers"))
+            .containsExactly("40000");
+        assertThat(client.getPath(CUSTOMERS_PATH).parseJson().path("rows")).hasSize(20);
+
+        OutdatedUsersFileTest.writeUser(usersFile, "analyst", TestCluster.PASSWORD, "orders");
+
+        assertThat(client.getPath(CUSTOMERS_PATH).body()).contains("42501");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the stage has the source view's definition in place of its name",
+      withExceptions = AssertionError.class)
+  void refusesAResultOfEarlierReleaseWhoseDroppedViewJoinedARevokedSourceView() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1)) {
+      cluster
+          .getSource()
+          .executeScript(
+              "crm",
+              "CREATE TABLE bonuses AS SELECT 1 AS id, 777 AS bonus; CREATE VIEW due AS SELECT * FROM bonuses WHERE now() > '2000-01-01'");
+      Path usersFile = upgradeWithUsers(cluster, text -> text);
+      cluster.waitUntilReady(0);
+      OutdatedUsersFileTest.writeUser(
+          usersFile, "analyst", TestCluster.PASSWORD, "crm.customers", "crm.bonuses", "crm.due");
+      try (var client = new ApiClient(cluster, 0, "analyst", TestCluster.PASSWORD);
+          Connection connection = cluster.connect(0, "analyst");
+          var statement = connection.createStatement()) {
+        statement.execute(
+            "CREATE VIEW joined AS SELECT bonus FROM crm.customers JOIN crm.due USING (id)");
+        String id =
+            client
+                .getPath(client.waitForQuery(client.postSql("TABLE joined")))
+                .parseJson()
+                .path("id")
+                .asText();
+        String path = "/v1/queries/%s/results".formatted(copyQueryWithoutAccess(cluster, id));
+        statement.execute("DROP VIEW joined");
+
+        OutdatedUsersFileTest.writeUser(
+            usersFile, "analyst", TestCluster.PASSWORD, "crm.customers", "crm.bonuses");
+
+        assertThat(client.getPath(path).body()).contains("42501");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "0.2.0 saved the deparsed text, which lacks the redundant cast",
+      withExceptions = AssertionError.class)
+  void viewOfEarlierReleaseKeepsARedundantCastAfterItsColumnIsWidened() {
+    try (TestCluster cluster = TestCluster.startUnshared(1)) {
+      cluster
+          .getSource()
+          .executeScript(
+              "crm", "CREATE VIEW original AS SELECT id::integer FROM customers WHERE id = 1");
+      String deparsedSql;
+      try (PostgresConnection source = cluster.getSource().openConnection("crm")) {
+        deparsedSql =
+            source
+                .execute("SELECT rtrim(pg_get_viewdef('original'), ';')")
+                .getFirstRow()
+                .getString(0);
+      }
+      saveViewOfEarlierRelease(cluster, "first_id", deparsedSql);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> cluster.runQuery(0, "TABLE first_id"), "1"::equals);
+
+      cluster
+          .getSource()
+          .executeScript(
+              "crm", "DROP VIEW original; ALTER TABLE customers ALTER id TYPE numeric(9, 2)");
+
+      String answer =
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .until(
+                  () -> cluster.runQuery(0, "TABLE first_id"), text -> !text.startsWith("40001"));
+      assertThat(answer).matches("(?s)1|.*replace the view.*");
+    }
+  }
+
+  /** Saves a view without the client's text and settings, as 0.2.0 did. */
+  private static void saveViewOfEarlierRelease(TestCluster cluster, String name, String sql) {
+    long id = ViewTransaction.createId();
+    cluster
+        .getCluster(0)
+        .getViewStore()
+        .commitTransaction(
+            new ViewTransaction(
+                id,
+                Map.of(name, SavedView.ABSENT_VERSION),
+                List.of(),
+                List.of(new SavedView(name, "analyst", sql, id, List.of()))));
+  }
+
+  /**
+   * Copies a query with an inline result, without the grants that 0.2.0 did not record. Returns the
+   * copy's ID.
+   */
+  private static String copyQueryWithoutAccess(TestCluster cluster, String id) {
+    QueryLog log = cluster.getCluster(0).getQueryLog();
+    SavedQuery query = log.findQuery(id).orElseThrow();
+    QueryReport report = query.report();
+    String copyId = id.substring(0, id.length() - 8) + "00000000";
+    Function<QueryState, QueryReport> copy =
+        state ->
+            new QueryReport(
+                copyId,
+                report.user(),
+                report.sql(),
+                report.submittedEpochMs(),
+                state,
+                report.node(),
+                report.attempt(),
+                0,
+                0,
+                report.actualMs(),
+                report.rowCount(),
+                null,
+                report.snapshots(),
+                report.stages(),
+                List.of(),
+                0,
+                List.of());
+    log.saveQuery(
+            new SavedQuery(
+                copy.apply(QueryState.QUEUED),
+                query.settings(),
+                true,
+                null,
+                List.of(),
+                List.of(),
+                0))
+        .join();
+    log.finishQuery(copy.apply(QueryState.SUCCEEDED), List.of(), query.inlineResult()).join();
+    return copyId;
   }
 
   private static Path upgradeWithoutCustomersTable(TestCluster cluster, String viewEntry)

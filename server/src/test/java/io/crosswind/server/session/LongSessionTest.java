@@ -20,7 +20,6 @@ import javax.management.ObjectName;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.util.PGobject;
 
 /** Checks what sessions retain while they stay connected. */
@@ -101,9 +100,6 @@ class LongSessionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the driver declares the OID that the type had before the restart",
-      withExceptions = SQLException.class)
   void acceptsTypeOidThatDriverCachedBeforeRestart() throws SQLException {
     cluster
         .getSource()

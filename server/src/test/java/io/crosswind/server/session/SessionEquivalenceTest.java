@@ -3,6 +3,7 @@ package io.crosswind.server.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import com.google.common.io.CountingOutputStream;
 import com.google.common.io.Resources;
 import io.crosswind.server.node.TestCluster;
@@ -14,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -536,6 +538,72 @@ class SessionEquivalenceTest {
 
       assertThat(describeOutcome(node, "SELECT count(*) FROM copied JOIN crm.boxes USING (size)"))
           .isEqualTo("[1]");
+    }
+  }
+
+  @Test
+  void neverRebindsTheConstantsOfATemporaryTablesDefinition() throws SQLException {
+    executeAtSource(
+        """
+        CREATE TYPE tariff AS (gross int, fee int); CREATE TYPE milestone AS ENUM ('new');
+        CREATE TABLE tariffs AS SELECT (100, 3)::tariff AS tariff, 'new'::milestone
+        """);
+    try (Connection node = cluster.connect(0, "ana")) {
+      assertThat(describeOutcome(node, "SELECT (tariff).fee FROM crm.tariffs")).isEqualTo("[3]");
+      List<String> inserts = new ArrayList<>();
+      for (String column :
+          List.of(
+              "fee int DEFAULT ('(7,8)'::tariff).fee",
+              "fee int DEFAULT (ROW(7, 8)::tariff).fee",
+              "fee int GENERATED ALWAYS AS (('(7,8)'::tariff).fee) STORED",
+              "fee int DEFAULT 7 CHECK (fee < ('(7,8)'::tariff).fee)",
+              "label text DEFAULT 'new'::milestone::text")) {
+        String table = "defaults_" + inserts.size();
+        assertThat(describeOutcome(node, "CREATE TEMP TABLE %s (%s)".formatted(table, column)))
+            .isEqualTo("count 0");
+        inserts.add("INSERT INTO %s DEFAULT VALUES".formatted(table));
+        assertThat(describeOutcome(node, inserts.getLast())).isEqualTo("count 1");
+      }
+
+      executeAtSource(
+          """
+          ALTER TYPE tariff DROP ATTRIBUTE gross, ADD ATTRIBUTE tax int;
+          ALTER TYPE milestone RENAME VALUE 'new' TO 'open'; ALTER TYPE milestone ADD VALUE 'new'
+          """);
+
+      assertThat(describeOutcome(node, "SELECT (tariff).tax, milestone FROM crm.tariffs"))
+          .isEqualTo("[null|open]");
+      assertThat(inserts)
+          .allSatisfy(sql -> assertThat(describeOutcome(node, sql)).startsWith("ERROR 55000"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the view is unavailable until it is replaced",
+      withExceptions = AssertionError.class)
+  void viewKeepsWholeRowsOfJoinAndTableAfterAddedColumn() throws SQLException {
+    executeAtSource("CREATE TABLE extended AS SELECT 1 AS id");
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(
+          node,
+          "CREATE VIEW both_rows AS SELECT j::text, e::text FROM (crm.extended JOIN (SELECT 1 AS id) s USING (id)) j, crm.extended e");
+
+      executeAtSource("ALTER TABLE extended ADD note text");
+
+      assertThat(describeOutcome(node, "TABLE both_rows")).isEqualTo("[(1)|(1,)]");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a query must fit into a log entry of 3 MiB",
+      withExceptions = AssertionError.class)
+  void readsASourceWithAStatementAtTheLimitOfCharacters() throws SQLException {
+    String suffix = " */ min(id) FROM customers";
+    String sql = Strings.padEnd("SELECT /* ", (1 << 20) - suffix.length(), '€') + suffix;
+    try (Connection node = cluster.connect(0, "ana")) {
+      assertThat(describeOutcome(node, sql)).isEqualTo("[1]");
     }
   }
 

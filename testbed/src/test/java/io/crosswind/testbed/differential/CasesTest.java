@@ -84,6 +84,19 @@ class CasesTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a node compares all pairs of rows, since it has no index on them",
+      withExceptions = AssertionError.class)
+  void joinsOnAnInequalityWithinTheTimeoutUnderEveryPlan() {
+    try (Fleet fleet =
+        CaseFleet.startFleet(PostgresVersions.SAME, CaseFile.readFiles(_ -> false))) {
+      compareScript(
+          fleet,
+          "SET statement_timeout = '3s'; SELECT count(*) FROM orders o JOIN attributes a ON a.id BETWEEN o.id AND o.id + 1; -- many plans");
+    }
+  }
+
   private static Stream<DynamicNode> listTests(PostgresVersions versions) {
     assumeTrue(
         versions.isInstalled(), "PostgreSQL 18 is not installed; run 'scripts/setup --tests'");
