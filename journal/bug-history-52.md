@@ -1,4 +1,4 @@
-# history-52: a takeover after midnight changed 'today'
+# history-52, history-55: a takeover after midnight changed 'today'
 
 **Found by** an independent check of clients' records under faults.
 
@@ -7,10 +7,9 @@
 **Cause.** A takeover, or a restart after DDL, analyzes the text again, and PostgreSQL parses these words with its current time.
 
 **Fix.** On a later day, `RelativeDays` first replaces each word with the submission's date. It asks PostgreSQL which words are dates: misspelled, only
-those give 22007. So the same word in a text value stays.
+those give 22007. So the same word in a text value stays. An independent test of the fix found that `'now'::date` moved too (history-55).
 
-**Limit.** A word that is split over a continued string, or spelled with escapes, is not found. A cast of a text value, such as `'today'::text::date`,
-reads the clock of the server that evaluates it.
+**Limit.** A word that is split over a continued string, or spelled with escapes, is not found. For casts of a text value, see bug-clients-64.md.
 
 **Test.** `ViewRecoveryTest.takeoverAfterMidnightKeepsRelativeDays`, which failed without the fix.
 

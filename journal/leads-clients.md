@@ -14,4 +14,6 @@ Those with their own file are bug-clients-lead-*.md and bug-K42.md. "Run" names 
 | A timeout or cancel does not end a `COPY FROM STDIN` that waits for data. | True, and unchanged. | Read only |
 | `COPY FROM` removes a UTF-8 byte order mark also under `ENCODING 'LATIN1'`. | True, and unchanged. | Read only |
 | `DROP TABLE IF EXISTS` of a view succeeds. | It drops nothing, and sends a notice. | Read only |
+| A prepared statement parses its `timestamptz` literals again after `SET TimeZone`, and a cursor keeps the zone of its `DECLARE`. | PostgreSQL does the first after any invalidation of the plan, and the second for a materialized cursor. Unchanged. | Not run |
+| A temporary table named `text` breaks `CREATE TEMP TABLE AS`; `INSERT INTO t (a[2]) SELECT` is 42601. | Errors, each seen once. | Not tried |
 | One client received nothing for 90 s under faults. | No statement or node was recorded. | Not tried |

@@ -24,15 +24,15 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces {@code today}, {@code yesterday} and {@code tomorrow} with the dates of a query's
- * submission, for an analysis on a later day. A word counts only if PostgreSQL parses it as a date,
- * which shows when it rejects the word misspelled.
+ * Replaces {@code now}, {@code today}, {@code yesterday} and {@code tomorrow} with their values at
+ * a query's submission, for an analysis on a later day. A word counts only if PostgreSQL parses it
+ * as a date, which shows when it rejects the word misspelled.
  */
 record RelativeDays(LocalDatabase database, SessionSettings settings, Instant submissionTime) {
   private static final String INVALID_DATETIME_FORMAT = "22007";
   private static final List<String> WORDS = List.of("yesterday", "today", "tomorrow");
   private static final Pattern WORD =
-      Pattern.compile("(?i)(?<![a-z])(%s)(?![a-z])".formatted(String.join("|", WORDS)));
+      Pattern.compile("(?i)(?<![a-z])(now|%s)(?![a-z])".formatted(String.join("|", WORDS)));
 
   /** {@code analysis} throws the error of the SQL text that it is given. */
   String replaceInSql(String sql, Function<String, ?> analysis) {
@@ -70,16 +70,20 @@ record RelativeDays(LocalDatabase database, SessionSettings settings, Instant su
     if (words.isEmpty()) {
       return text;
     }
-    LocalDate submissionDate = convertToDate(submissionTime);
+    String submissionText = formatTime(submissionTime);
+    LocalDate submissionDate = parseDate(submissionText);
     // Midnight must not pass before the caller's analysis.
-    if (submissionDate.equals(convertToDate(Instant.now().plus(Duration.ofMinutes(2))))) {
+    if (submissionDate.equals(parseDate(formatTime(Instant.now().plus(Duration.ofMinutes(2)))))) {
       return text;
     }
     var result = new StringBuilder(text);
     for (MatchResult word : words.reversed()) {
       if (isRejectedAsDate(new StringBuilder(text).insert(word.end(), 'x').toString(), parser)) {
-        int dayOffset = WORDS.indexOf(Ascii.toLowerCase(word.group())) - 1;
-        result.replace(word.start(), word.end(), submissionDate.plusDays(dayOffset).toString());
+        int index = WORDS.indexOf(Ascii.toLowerCase(word.group()));
+        result.replace(
+            word.start(),
+            word.end(),
+            index < 0 ? submissionText : submissionDate.plusDays(index - 1L).toString());
       }
     }
     return result.toString();
@@ -97,14 +101,18 @@ record RelativeDays(LocalDatabase database, SessionSettings settings, Instant su
     }
   }
 
-  private LocalDate convertToDate(Instant time) {
-    return LocalDate.parse(
-        executeCommand(
-                Command.of(
-                    "SELECT pg_catalog.to_char($1::pg_catalog.timestamptz, 'YYYY-MM-DD')",
-                    time.toString()))
-            .getFirstRow()
-            .getString(0));
+  private static LocalDate parseDate(String time) {
+    return LocalDate.parse(time.substring(0, time.indexOf(' ')));
+  }
+
+  /** Returns text in the session's time zone that every date and time type accepts. */
+  private String formatTime(Instant time) {
+    return executeCommand(
+            Command.of(
+                "SELECT pg_catalog.to_char($1::pg_catalog.timestamptz, 'YYYY-MM-DD HH24:MI:SS.USTZH:TZM')",
+                time.toString()))
+        .getFirstRow()
+        .getString(0);
   }
 
   private CommandResult executeCommand(Command command) {

@@ -101,7 +101,8 @@ class ViewRecoveryTest {
           "ZONE+" + DateTimeFormatter.ISO_LOCAL_TIME.format(midnight.atZone(ZoneOffset.UTC));
       String sql =
           "SELECT concat_ws(' ', 'today', n, 'Today'::date - current_date, $1::date - current_date,"
-              + " lower('[yesterday,)'::daterange) - current_date, $2::varchar) FROM sales.gated";
+              + " lower('[yesterday,)'::daterange) - current_date, $2::varchar,"
+              + " 'now'::date - current_date, 'now'::timestamptz = now(), 'now'::time = localtime) FROM sales.gated";
       ApiClient.Response submission =
           coordinator.sendRequest(
               "POST",
@@ -118,7 +119,7 @@ class ViewRecoveryTest {
       gate.executeScript("SELECT pg_advisory_unlock(42)");
 
       assertThat(survivor.getPath(survivor.waitForQuery(submission) + "/results").body())
-          .contains("today 10 0 1 -1 tomorrow");
+          .contains("today 10 0 1 -1 tomorrow 0 t t");
     }
   }
 
