@@ -12,6 +12,6 @@
 
 Every table's hash changes, so stored proofs are made again.
 
-**Test.** `ProofInputsTest`. Eight of its twelve cases failed without the fix. The other four check inputs that had not shown a fault.
+**Test.** `ProofInputsTest`. Eight of its first twelve cases failed without the fix. The other four check inputs that had not shown a fault.
 
 **Cost.** A partition whose proof is ruled out is read, with a guard, by every query of its table. A proof takes one more EXPLAIN. Nodes with the earlier hash cannot read a source together with newer ones. Not measured.

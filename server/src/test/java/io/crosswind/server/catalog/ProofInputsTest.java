@@ -49,6 +49,17 @@ class ProofInputsTest {
             | CREATE TABLE @_parent (region text NOT NULL CONSTRAINT own CHECK (region = 'eu')); CREATE TABLE @_child () INHERITS (@_parent); \
               CREATE VIEW @ AS TABLE @_child \
             | ALTER TABLE @_parent DROP CONSTRAINT own, ADD CONSTRAINT own CHECK (region <> ''); INSERT INTO @_child VALUES ('us')
+          child_of_one_input | true \
+            | CREATE TABLE @_a (region text NOT NULL, id int) PARTITION BY LIST (id); CREATE TABLE @_a1 PARTITION OF @_a (CHECK (region = 'eu')) FOR VALUES IN (1); \
+              CREATE TABLE @_b (LIKE @_a) PARTITION BY LIST (id); CREATE TABLE @_b1 PARTITION OF @_b DEFAULT; \
+              CREATE VIEW @ AS SELECT region FROM @_a WHERE NOT EXISTS (SELECT FROM @_b WHERE id = @_a.id) \
+            | CREATE TABLE @_a2 PARTITION OF @_a DEFAULT; INSERT INTO @_a VALUES ('us', 2)
+          reused_constraint_name | true \
+            | CREATE TABLE @ (region text NOT NULL, id int) PARTITION BY RANGE (id); \
+              CREATE TABLE @_a PARTITION OF @ (CONSTRAINT own CHECK (region = 'eu')) FOR VALUES FROM (0) TO (10) PARTITION BY LIST (id); \
+              CREATE TABLE @_b PARTITION OF @ (CONSTRAINT own CHECK (region <> '')) DEFAULT PARTITION BY LIST (id); \
+              CREATE TABLE @_a1 PARTITION OF @_a DEFAULT; CREATE TABLE @_b1 PARTITION OF @_b (CHECK (region = 'eu')) FOR VALUES IN (10) \
+            | CREATE TABLE @_b2 PARTITION OF @_b DEFAULT; INSERT INTO @ VALUES ('us', 11)
           own_bound | true \
             | CREATE TABLE @_parent (region text NOT NULL) PARTITION BY LIST (region); CREATE TABLE @ PARTITION OF @_parent FOR VALUES IN ('eu') \
             | ALTER TABLE @_parent DETACH PARTITION @; ALTER TABLE @_parent ATTACH PARTITION @ FOR VALUES IN ('eu', 'us'); INSERT INTO @ VALUES ('us')

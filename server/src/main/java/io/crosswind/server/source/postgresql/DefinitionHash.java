@@ -16,18 +16,18 @@ final class DefinitionHash {
   /**
    * Defines {@code member}: the {@code pg_class} row {@code c}, its partitions and children, and
    * the relations that views among them read. {@code link} is the version of the linking row, and
-   * {@code is_child} whether that row is in {@code pg_inherits}.
+   * {@code parent_id} is null unless that row is in {@code pg_inherits}.
    */
   static final String MEMBERS_SQL =
       """
-      WITH RECURSIVE member (id, link, is_child) AS (
-        SELECT c.oid, '', false
+      WITH RECURSIVE member (id, link, parent_id) AS (
+        SELECT c.oid, '', NULL::oid
         UNION
         SELECT next.* FROM member, LATERAL (
-          SELECT inhrelid, xmin::text, true FROM pg_inherits WHERE inhparent = member.id
+          SELECT inhrelid, xmin::text, inhparent FROM pg_inherits WHERE inhparent = member.id
             AND NOT inhdetachpending AND (SELECT relhassubclass FROM pg_class WHERE oid = member.id)
           UNION ALL
-          SELECT d.refobjid, r.xmin::text, false FROM pg_rewrite r
+          SELECT d.refobjid, r.xmin::text, NULL FROM pg_rewrite r
           JOIN pg_depend d ON d.classid = 'pg_rewrite'::regclass AND d.objid = r.oid
             AND d.refclassid = 'pg_class'::regclass
           WHERE r.ev_class = member.id AND r.rulename = '_RETURN'
@@ -84,17 +84,17 @@ final class DefinitionHash {
 
   /**
    * What the traits and the proof of partition values depend on. A new partition changes it only if
-   * the partition has its own constraint, or is the first one without. A view's inputs are not
-   * interchangeable, so they have their IDs.
+   * the partition has its own constraint, or is the first one without. Only the leaves of one
+   * parent are interchangeable, so the others have their IDs.
    */
   private static final String MEMBER_DEFINITIONS_SQL =
       MEMBERS_SQL
           + """
           SELECT DISTINCT (SELECT concat(relkind, relrowsecurity,
-              CASE WHEN NOT is_child AND member.id <> c.oid
-                THEN concat(member.id, CASE WHEN relispartition THEN ARRAY(%s) END) END,
+              ROW(nullif(parent_id, c.oid), CASE WHEN parent_id IS NULL OR relhassubclass THEN nullif(member.id, c.oid) END),
+              CASE WHEN parent_id IS NULL AND relispartition THEN ARRAY(%s) END,
               ARRAY(SELECT ROW(conname, convalidated, connoinherit,
-                  CASE WHEN conislocal OR NOT is_child THEN concat(conbin::text, ARRAY(
+                  CASE WHEN conislocal OR parent_id IS NULL THEN concat(conbin::text, ARRAY(
                     SELECT attname FROM pg_attribute WHERE attrelid = conrelid AND attnum = ANY (conkey)
                     ORDER BY attnum)) END)
                 FROM pg_constraint WHERE conrelid = member.id AND contype = 'c' ORDER BY conname),

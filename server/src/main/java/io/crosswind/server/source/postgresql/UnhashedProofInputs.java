@@ -46,7 +46,7 @@ final class UnhashedProofInputs {
           SELECT FROM member JOIN pg_class m ON m.oid = id
           WHERE m.relkind = 'f'
             OR (m.relkind = 'p' AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhparent = id))
-            OR (m.relrowsecurity AND NOT is_child AND (id <> c.oid OR c.relhassubclass))
+            OR (m.relrowsecurity AND parent_id IS NULL AND (id <> c.oid OR c.relhassubclass))
           UNION ALL
           SELECT FROM expression JOIN pg_depend ON classid = class_id AND objid = object_id
             JOIN pg_proc p ON p.oid = CASE refclassid WHEN 'pg_proc'::regclass THEN refobjid
