@@ -6,7 +6,7 @@
 
 **Cause.** A gateway cannot tell its own isolation from a source's outage, and gives up after 10 s. Only a quorum replaces it earlier.
 
-**Fix.** Without a quorum, 08001 is retried, like the loss of a gateway (bug-history-44.md).
+**Fix.** Without a quorum, 08001 is retried, like the loss of a gateway (bug-history-44.md). The retries continue for their 20 s after the quorum has returned: in a second run, one query failed in the attempt that spanned that moment.
 
 **Test.** `QuorumLossTest.queryOutlastsTheConnectionFailuresOfAGatewayThatNoQuorumCanReplace`, which failed without the fix.
 

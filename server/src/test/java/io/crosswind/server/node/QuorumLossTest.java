@@ -84,8 +84,11 @@ class QuorumLossTest {
       lockHolder.executeScript(
           "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'reader'");
       Thread.sleep(Duration.ofSeconds(5));
-      lockHolder.executeScript("ALTER ROLE reader LOGIN; SELECT pg_advisory_unlock(42)");
       cluster.startNode(1);
+      TestPostgres.waitUntil(() -> cluster.runQuery(0, "SELECT 1").equals("1"));
+      // A new quorum needs time to replace the gateway.
+      Thread.sleep(Duration.ofSeconds(2));
+      lockHolder.executeScript("ALTER ROLE reader LOGIN; SELECT pg_advisory_unlock(42)");
 
       JsonNode report = waitForReport(client, path);
       assertThat(report.path("state").asText()).as(report.toString()).isEqualTo("succeeded");

@@ -33,6 +33,7 @@ final class FailureRecovery {
   private final RetryBudget retryBudget;
   private final CoordinatorServices services;
   private boolean hasLostNode;
+  private boolean hasFailedWithoutQuorum;
 
   /** The servers that accepted a statement and then failed it transiently, in that order. */
   private final Set<String> retriableServers = new LinkedHashSet<>();
@@ -213,9 +214,16 @@ final class FailureRecovery {
                 other -> !excludedServers.contains(other.server()) && costModel.isReachable(other));
   }
 
-  /** The gateway itself may be cut off, and only a quorum can replace it with one that connects. */
+  /**
+   * The gateway itself may be cut off, and only a quorum can replace it with one that connects.
+   * That takes time, so the retries continue after the quorum has returned.
+   */
   private boolean isAwaitingGatewayFailover(QueryError error) {
-    return error.sqlState().equals(SqlState.UNABLE_TO_CONNECT) && !services.queryLog().hasQuorum();
+    if (!error.sqlState().equals(SqlState.UNABLE_TO_CONNECT)) {
+      return false;
+    }
+    hasFailedWithoutQuorum |= !services.queryLog().hasQuorum();
+    return hasFailedWithoutQuorum;
   }
 
   private void handleStageError(StageEntry entry, QueryError error) {
