@@ -8,4 +8,4 @@
 
 **Fix.** None was tried.
 
-**Test.** None. With two nodes and queries over 12 remote sources, the control bytes of that rate stayed under 5% of 10 Mbit/s in each direction, so a small cluster does not show it.
+**Test.** None. With two nodes and queries over 12 remote sources, the control bytes of that rate stayed under 5% of 10 Mbit/s in each direction, so a small cluster does not show it. Nor did a join of 40 partitions: 3.3 kB of control bytes a query, against a limit of 7.5 kB.

@@ -8,4 +8,4 @@ Each bug's own file says what remains, and why, and names the test that shows it
 | operations-5 | `UnmarkedConfigTest.appliesNoTruncatedViewThatWasAppended` |
 | operations-29 | `OpenSourceBugsTest.standbyWithoutConfiguredPrimaryIsNotReadBehindAStalledStream` |
 
-The remainder of optimizer-30 has no test, nor have K26, K43 and K55.
+The remainder of optimizer-30 has no test, nor have K26 and K55.

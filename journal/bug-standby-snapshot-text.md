@@ -1,6 +1,6 @@
 # A report's snapshot text omits a standby's running transactions (open)
 
-**Found by** an independent check of clients' records under faults, as a lead.
+**Found by** an experiment for the fault checker; see testbed-fault-checker.md.
 
 **How it showed.** By `pg_visible_in_snapshot`, a report's `snapshot` includes a transaction that was running. The query's rows rightly exclude it.
 

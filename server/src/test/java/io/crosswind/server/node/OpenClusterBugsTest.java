@@ -1,10 +1,13 @@
 package io.crosswind.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.math.Quantiles;
 import io.crosswind.server.IntermittentFailure;
 import io.crosswind.server.http.ApiClient;
 import io.crosswind.server.postgres.PostgresConnection;
@@ -14,8 +17,12 @@ import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -45,6 +52,55 @@ class OpenClusterBugsTest {
                       () -> cluster.runQuery(0, sql + storeId), Thread::startVirtualThread))
               .toList();
       assertThat(answers).extracting(CompletableFuture::join).containsOnly("400");
+    }
+  }
+
+  @Test
+  @IntermittentFailure("the choice between a primary and its replica drifts under merged scans")
+  void replicaKeepsItsShareOfTwoHundredConcurrentQueries() throws Exception {
+    int clientCount = 200;
+    int warmUpCount = 400;
+    int queryCount = 2000;
+    try (TestCluster cluster = TestCluster.startUnshared(1);
+        var standby = new TestStandby(cluster.getSource(), "");
+        var clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      standby.replicateScript(
+          "CREATE TABLE receipts AS SELECT id, id % 5000 AS store_id FROM generate_series(1, 100000) id; ANALYZE receipts");
+      String sources =
+          """
+          sources:
+            - {name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres',
+               replicas: [{name: copy, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres'}]}
+          """
+              .formatted(cluster.getSource().getPort(), standby.getPort());
+      cluster.updateConfig(
+          0,
+          text ->
+              text.replace("sources:\n", sources)
+                  .replace("limits: {", "limits: {max_queue_ms: 100000000, "));
+      String sql = "SELECT count(*) FROM s.receipts WHERE store_id = ";
+      await().atMost(Duration.ofMinutes(1)).until(() -> cluster.runQuery(0, sql + 0), "20"::equals);
+      List<String> servers = Collections.synchronizedList(new ArrayList<>());
+      Callable<Boolean> clientLoop =
+          () -> {
+            try (var client = new ApiClient(cluster, 0, "root", "")) {
+              while (servers.size() < queryCount) {
+                String path = client.waitForQuery(client.postSql(sql + servers.size()));
+                servers.add(client.getPath(path).parseJson().at("/snapshots/0/server").asText());
+              }
+            }
+            return true;
+          };
+
+      assertThat(clients.invokeAll(Collections.nCopies(clientCount, clientLoop)))
+          .allSatisfy(future -> assertThat(future).succeedsWithin(Duration.ZERO));
+
+      List<Double> shares =
+          Lists.transform(
+              Lists.partition(servers.subList(warmUpCount, queryCount), clientCount),
+              window -> (double) Collections.frequency(window, "copy") / clientCount);
+      double medianShare = Quantiles.median().compute(shares);
+      assertThat(shares).allSatisfy(share -> assertThat(share).isCloseTo(medianShare, within(0.1)));
     }
   }
 
