@@ -9,10 +9,10 @@
 **Fix.** That age is read once for each commit, as the greater by the standby's and the node's clock, and then grows with the monotonic clock. It
 proves nothing newer than received log that has not been replayed.
 
-What remains: if the primary's clock is ahead of both, a commit that is first observed looks younger by the difference. That affects a standby that does not
+What remains: if the primary's clock is ahead of both, a commit that is first observed looks younger by the difference, unless that puts it in the future (bug-sources-55.md). That affects a standby that does not
 stream, and a new gateway for one lag limit. Dropping the commit's time as a proof would make every log-shipping standby unreadable.
 
-**Test.** `SkewedStandbyTest`, whose three passing cases failed without the fix. The finder's two cases hold.
+**Test.** `SkewedStandbyTest`, which failed without the fix. The finder's two cases hold.
 `firstMeasurementIsRightIfTheClockOfTheNodeIsBehindToo` is expected to fail.
 
 **Cost.** A node whose clock is ahead by more than the limit does not read a standby that is not streaming.

@@ -1,6 +1,5 @@
 package io.crosswind.server.source;
 
-import com.google.common.primitives.Doubles;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +9,7 @@ import org.slf4j.LoggerFactory;
 /** Measures one replica's {@link ReplicaLag}, and shares the proof while the primary is away. */
 final class LagTracker {
   private static final Logger LOGGER = LoggerFactory.getLogger(LagTracker.class);
+  private static final double MAX_CLOCK_SKEW_SECONDS = 1;
 
   /** {@code lagSeconds} is 0 unless the primary is itself a standby. */
   record PrimaryPosition(LogPosition position, double lagSeconds) {}
@@ -25,7 +25,7 @@ final class LagTracker {
   /** The last commit that the standby has replayed, by the primary's and the monotonic clock. */
   private double commitEpochSeconds;
 
-  private long commitNanos;
+  private @Nullable Long commitNanos;
 
   /** {@code proofKey} changes with the URL of the replica or its primary. */
   LagTracker(
@@ -90,23 +90,30 @@ final class LagTracker {
     lag.recordReplica(replayed);
     if (Double.isFinite(progress.commitAgeSeconds())) {
       updateCommitTime(progress, requestNanos);
-      lag.offerCheckpoint(new ReplicaLag.Checkpoint(commitNanos, replayed));
+      if (commitNanos != null) {
+        lag.offerCheckpoint(new ReplicaLag.Checkpoint(commitNanos, replayed));
+      }
     }
   }
 
   /**
    * A wall clock that is behind the primary's understates the age of the last replayed commit. So
    * the older of the standby's and this node's results counts when a commit is first observed, and
-   * from then on the monotonic clock.
+   * from then on the monotonic clock. A commit in the future of both has no known time.
    */
   private void updateCommitTime(ServerSession.RecoveryProgress progress, long requestNanos) {
-    double localAgeSeconds =
-        (double) System.currentTimeMillis() / 1e3 - progress.commitEpochSeconds();
-    long ageNanos = (long) (1e9 * Doubles.max(0, progress.commitAgeSeconds(), localAgeSeconds));
-    if (progress.commitEpochSeconds() != commitEpochSeconds) {
-      commitEpochSeconds = progress.commitEpochSeconds();
-      commitNanos = requestNanos - ageNanos;
+    if (progress.commitEpochSeconds() == commitEpochSeconds) {
+      return;
     }
+    commitEpochSeconds = progress.commitEpochSeconds();
+    double ageSeconds =
+        Math.max(
+            progress.commitAgeSeconds(),
+            (double) System.currentTimeMillis() / 1e3 - commitEpochSeconds);
+    commitNanos =
+        ageSeconds < -MAX_CLOCK_SKEW_SECONDS
+            ? null
+            : requestNanos - (long) (1e9 * Math.max(0, ageSeconds));
   }
 
   /** Returns why a replica that follows its primary cannot be read. */

@@ -20,26 +20,34 @@ class SkewedStandbyTest {
 
   @Test
   void lagGrowsWhileNoCommitIsReplayed() throws InterruptedException {
-    // The node's clock is behind too.
-    double commitEpochSeconds = startEpochSeconds + SKEW_SECONDS;
-    measureLag(null, 100, commitEpochSeconds, -SKEW_SECONDS);
+    // The standby's clock falls further behind.
+    measureLag(null, 100, startEpochSeconds + SKEW_SECONDS, 0);
     Thread.sleep(500);
 
-    assertThat(measureLag(null, 100, commitEpochSeconds, 0.5 - SKEW_SECONDS))
+    assertThat(measureLag(null, 100, startEpochSeconds + SKEW_SECONDS, 0))
         .isBetween(0.5, SKEW_SECONDS);
 
     long startNanos = System.nanoTime();
-    double lagSeconds = measureLag(null, 200, commitEpochSeconds + 1, -SKEW_SECONDS);
+    double lagSeconds = measureLag(null, 200, startEpochSeconds + SKEW_SECONDS + 1, 0);
     assertThat(lagSeconds).isLessThanOrEqualTo((double) (System.nanoTime() - startNanos) / 1e9);
   }
 
   @Test
   void newCommitDoesNotHideOlderLogThatIsNotReplayed() throws InterruptedException {
-    measureLag(900L, 100, startEpochSeconds + SKEW_SECONDS, -SKEW_SECONDS);
+    measureLag(900L, 100, startEpochSeconds + SKEW_SECONDS, 0);
     Thread.sleep(500);
 
-    assertThat(measureLag(900L, 200, startEpochSeconds + SKEW_SECONDS + 1, -SKEW_SECONDS))
+    assertThat(measureLag(null, 200, startEpochSeconds + SKEW_SECONDS + 1, 0))
         .isBetween(0.5, SKEW_SECONDS);
+  }
+
+  @Test
+  void commitInTheFutureOfBothClocksProvesNothing() {
+    double commitEpochSeconds = startEpochSeconds + SKEW_SECONDS - 5;
+
+    assertThat(measureLag(900L, 100, commitEpochSeconds, 5 - SKEW_SECONDS)).isInfinite();
+    assertThat(measureLag(null, 100, commitEpochSeconds, 5 - SKEW_SECONDS)).isInfinite();
+    assertThat(measureLag(900L, 900, commitEpochSeconds + 1, -SKEW_SECONDS)).isFinite();
   }
 
   @Test
@@ -53,8 +61,8 @@ class SkewedStandbyTest {
       value = "without streaming, only wall clocks give the age of a commit that is first observed",
       withExceptions = AssertionError.class)
   void firstMeasurementIsRightIfTheClockOfTheNodeIsBehindToo() {
-    assertThat(measureLag(null, 100, startEpochSeconds + SKEW_SECONDS - 45, 45 - SKEW_SECONDS))
-        .isGreaterThanOrEqualTo(45);
+    assertThat(measureLag(null, 100, startEpochSeconds + SKEW_SECONDS - 65, 65 - SKEW_SECONDS))
+        .isGreaterThanOrEqualTo(65);
   }
 
   private double measureLag(
