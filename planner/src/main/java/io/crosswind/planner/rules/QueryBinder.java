@@ -91,6 +91,7 @@ public final class QueryBinder {
             Relations.rewriteScalars(
                 VolatileWindowKeys.resolveReferences(request.relation()), binder::bindNode),
             binder::bindScan);
+    relation = ClockWords.rewriteCasts(relation, binder::readClock);
     binder.checkClocks();
     for (Map.Entry<Parameter, Integer> shared : binder.sharedTableIds.entrySet()) {
       Scalar value = binder.bindParameter(shared.getKey());

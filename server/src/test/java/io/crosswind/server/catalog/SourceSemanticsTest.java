@@ -213,7 +213,8 @@ class SourceSemanticsTest {
 
   @Test
   void storedSizeIsRefusedForAValueThatHasLeftItsTable() {
-    server.executeScript("a", "CREATE TABLE memos AS SELECT repeat('x', 100000) AS body");
+    server.executeScript(
+        "a", "CREATE TABLE memos AS SELECT repeat('x', 100000) AS body, 'abc' AS label");
     node.awaitTable("a.memos");
     expectRows("SELECT pg_column_size(body) < 2000 FROM a.memos", "t");
     for (String sql :
@@ -221,7 +222,8 @@ class SourceSemanticsTest {
             "SELECT pg_column_size(body) FROM (TABLE a.memos UNION ALL TABLE a.memos) m",
             "SELECT pg_column_size(coalesce(body, '')) FROM a.memos",
             "SELECT pg_column_size(m.*) FROM a.memos m",
-            "SELECT pg_column_compression((TABLE a.memos))")) {
+            "SELECT pg_column_size(label::varchar(20)) FROM a.memos",
+            "SELECT pg_column_compression((SELECT body FROM a.memos))")) {
       expectError(sql, "0A000", "need a plain column");
     }
   }
@@ -349,6 +351,16 @@ class SourceSemanticsTest {
       assertThat(node.query("SELECT x.id - y.id FROM a.ticks x, c.ticks y", seed))
           .matches("0|0A000 .*two times.*");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a cast of stored text reads the transaction time of its stage",
+      withExceptions = AssertionError.class)
+  void storedClockWordHasTheTimeOfTheQuery() {
+    server.executeScript("a", "CREATE TABLE deadlines AS SELECT 'now' AS word");
+    node.awaitTable("a.deadlines");
+    assertThat(node.query("SELECT word::timestamptz = now() FROM a.deadlines")).isEqualTo("t");
   }
 
   @Test
