@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -42,6 +43,10 @@ final class OperatorSimplifier {
       case Filter(var _, var condition) when Conditions.isNeverTrue(condition) ->
           createEmpty(operator);
       case Limit limit when limit.count().equals(Constant.ofBigint(0)) -> createEmpty(operator);
+      // PostgreSQL would apply WITH TIES to its index scan for min or max, and fail with 21000.
+      case Limit(var input, var order, var offset, var count, boolean hasTies)
+          when hasTies && Constraints.isUnique(input, Set.of()) ->
+          simplifyOperator(new Limit(input, order, offset, count, false));
       case Limit limit when limit.isBarrier() && isEmpty(limit.input()) -> createEmpty(operator);
       case Limit limit when limit.isBarrier() && !limit.order().isEmpty() ->
           Limit.createBarrier(new Sort(limit.input(), limit.order()));

@@ -217,3 +217,14 @@ SELECT generate_series(1, 3) IS DISTINCT FROM k FROM people JOIN other USING (id
 -- A set operation compares an extension's type with its own equality.
 SELECT lower(login) FROM (TABLE admins INTERSECT TABLE logins) s;
 SELECT count(*) FROM (TABLE admins EXCEPT TABLE logins) s;
+
+-- at c
+CREATE TABLE tied_scores AS SELECT i % 100 AS score FROM generate_series(1, 5000) i;
+
+-- only at c
+CREATE INDEX ON tied_scores (score);
+
+-- WITH TIES does not apply to the index scan that finds a maximum.
+SELECT max(score) FROM tied_scores ORDER BY 1 FETCH FIRST 1 ROW WITH TIES;
+SELECT min(score) FROM tied_scores HAVING min(score) >= 0 ORDER BY 1 FETCH FIRST 1 ROW WITH TIES;
+-- without retry
