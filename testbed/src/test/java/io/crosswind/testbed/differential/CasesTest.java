@@ -32,6 +32,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  *
  * <ul>
  *   <li>{@code -- many plans} adds random plans.
+ *   <li>{@code -- collation conflict} lets the reference fail with 42P22.
  *   <li>{@code -- without retry} forbids a restart after an error, for each query that starts a
  *       line.
  * </ul>
@@ -140,7 +141,11 @@ class CasesTest {
 
   private static void compareScript(Fleet fleet, String script) {
     Multiset<String> expected = runPsql(fleet.getReference().getAdminUrl(), script);
-    assertThat(expected).as(script).noneMatch(line -> line.matches(".*ERROR:  42(?!P22).*"));
+    boolean allowsConflict = script.contains("-- collation conflict");
+    assertThat(expected)
+        .as(script)
+        .noneMatch(line ->
+            line.contains("ERROR:  42") && !(allowsConflict && line.contains("ERROR:  42P22")));
     var choices = new Choices(script.hashCode());
     for (PlanVariant variant : listVariants(script)) {
 

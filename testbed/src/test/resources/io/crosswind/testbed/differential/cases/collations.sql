@@ -18,6 +18,7 @@ SELECT code || label, unnest(ARRAY[code]) || label FROM collation_words JOIN oth
 SELECT max(code) || max(label), length(min(word COLLATE "C") || 'x') FROM collation_words;
 
 -- A comparison without a collation fails.
+-- collation conflict
 SELECT id FROM (SELECT id, word COLLATE "C" AS a, label FROM collation_words) s WHERE a < label;
 SELECT id FROM (SELECT id, word COLLATE "C" AS a, label FROM collation_words) s WHERE a || label < 'b';
 SELECT id FROM collation_words WHERE code || label = 'Bc';
