@@ -26,7 +26,9 @@ public record QueryError(
     /** A source has no server with a live gateway, and no failure of the source explains that. */
     NO_REACHABLE_SERVER,
     /** A node has other versions of PostgreSQL, ICU or the C library than the coordinator. */
-    LIBRARY_MISMATCH
+    LIBRARY_MISMATCH,
+    /** The keys or rows that a statement sends to a source do not fit into the node's memory. */
+    OVERSIZED_PARAMETERS
   }
 
   /** What the coordinator can do about an error. */

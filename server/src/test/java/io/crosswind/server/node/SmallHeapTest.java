@@ -223,6 +223,26 @@ class SmallHeapTest {
     }
   }
 
+  @Test
+  void plansAgainIfTheRowsForASourceExceedTheMemory() throws IOException, SQLException {
+    String sql =
+        """
+        SELECT count(*), sum(length(concat(remark, x.id))) FROM a.events x LEFT JOIN (
+          SELECT s.id, remark FROM b.events s JOIN b.remarks r ON r.id = s.id % 100 WHERE s.id < 8000) p USING (id)\
+        """;
+    List<String> expected = queryReference(sql);
+    try (Connection connection = node.openConnection("root");
+        var statement = connection.createStatement()) {
+      for (int seed = 1;
+          !Files.readString(node.logFile()).contains("restarting after SQLSTATE 53200");
+          seed++) {
+        assertThat(seed).as("no random plan ships the rows").isLessThan(60);
+        statement.execute("SET crosswind.random_plan_seed = " + seed);
+        assertThat(TestCluster.queryRows(connection, sql)).as("seed %d", seed).isEqualTo(expected);
+      }
+    }
+  }
+
   private static String formatList(String format, int count) {
     return IntStream.rangeClosed(1, count)
         .mapToObj(format::formatted)

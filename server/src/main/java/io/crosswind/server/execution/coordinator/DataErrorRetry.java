@@ -56,7 +56,7 @@ final class DataErrorRetry {
         .filter(fallback -> fallback.prediction().seconds() <= MAX_FALLBACK_SECONDS);
   }
 
-  private static QueryRequest disableRewrites(QueryRequest request, Set<String> rewrites) {
+  static QueryRequest disableRewrites(QueryRequest request, Set<String> rewrites) {
     PlannerOptions options = request.options();
     Set<String> disabledRewrites = new HashSet<>(options.disabledRewrites());
     disabledRewrites.addAll(rewrites);

@@ -309,6 +309,10 @@ final class QueryAttempt {
     if (DataErrorRetry.isApplicable(cause, query.request())) {
       return DataErrorRetry.planConservatively(query.request(), this::planQuery);
     }
+    Optional<QueryRequest> smallerRequest = ParameterSizeRetry.findRequest(cause, query.request());
+    if (smallerRequest.isPresent()) {
+      return smallerRequest.map(this::planQuery);
+    }
     if (cause.kind() == QueryError.Kind.PERMANENT || retryBudget.isExhausted()) {
       return Optional.empty();
     }

@@ -198,8 +198,7 @@ final class StageRun {
       case Operation.SourceSql sql -> {
         if (awaitInputs(inputs)) {
           try (MemoryReservation memory = services.engine().createReservation(context.user())) {
-            // The keys are held as text, and again as the statement's parameters.
-            memory.growRequired(2 * StageInputs.countBytes(inputs));
+            reserveParameters(memory, inputs);
             executeAtSource(sql, inputs);
           }
         }
@@ -218,6 +217,16 @@ final class StageRun {
           Operation.RangeAssignment _,
           Operation.Concatenation _ ->
           executeInEngine(inputs, /* isBlocking= */ false);
+    }
+  }
+
+  private static void reserveParameters(MemoryReservation memory, List<List<Spool>> inputs) {
+    try {
+      // The keys are held as text, and again as the statement's parameters.
+      memory.growRequired(2 * StageInputs.countBytes(inputs));
+    } catch (QueryException failure) {
+      throw new QueryException(
+          failure.getError().withCause(QueryError.Cause.OVERSIZED_PARAMETERS), failure);
     }
   }
 
