@@ -33,8 +33,8 @@ public record QueryContext(
 
   /**
    * A temporary table. Each of {@code types} includes its COLLATE clause. {@code enumLabels} has,
-   * by ID, the labels that its enums had when it was last defined, and {@code attributeNames} the
-   * attributes of its composite types.
+   * by ID and by enum, the labels that its enums had when it was last defined, and {@code
+   * attributeNames} the attributes of its composite types.
    */
   public record TableDefinition(
       String name,

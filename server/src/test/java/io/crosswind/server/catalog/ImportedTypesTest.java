@@ -88,18 +88,15 @@ class ImportedTypesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a temporary table refers to a type by its name, which the other enum takes over",
-      withExceptions = AssertionError.class)
-  void temporaryTableKeepsItsEnumWhenItsSourceNoLongerUsesIt() throws SQLException {
+  void temporaryTableIsNotSortedByAnotherEnumThatTakesItsTypeName() throws SQLException {
     try (Connection connection = node.connect("");
         var statement = connection.createStatement()) {
       createOpposedEnums(statement, "severity");
       server.executeScript("a", "DROP TABLE severity_levels; CREATE TABLE without_severity ()");
       node.awaitTable("a.without_severity");
 
-      assertThat(TestCluster.queryRows(connection, "SELECT max(level) FROM copy"))
-          .containsExactly("high");
+      assertSqlState(statement, "SELECT max(level) FROM copy", "55000");
+      assertSqlState(statement, "DELETE FROM copy WHERE level > 'low'", "55000");
     }
   }
 
