@@ -8,7 +8,7 @@
 
 **Fix.** A complete answer needs a `succeeded` ID. An error needs a SQLSTATE of a class that faults cause. The lag has no tolerance. A result may be lost only if a second disk is lost within two minutes of the first one's return.
 
-All those faults overlap, and a node restarts when its last fault ends. A loss is a violation even where bug-K2.md shows it to be unavoidable. The stall timeout is 90 s, unless a source, the quorum or a SQL client's node had a fault in the last 30 s; any two overlapping faults of nodes or links count as one of the quorum.
+All those faults overlap, and a node restarts when its last fault ends. A loss is a violation even where bug-K2.md shows it to be unavoidable. The stall timeout is 90 s, unless a source, the quorum or a SQL client's node had a fault in the last 30 s; any two overlapping faults of nodes or links count as one of the quorum. Even then, the limit is 30 s more than the longest fault, if that exceeds 90 s.
 
 Unchanged: two disks are never lost at once, since that needs the operator. The checker does not decide whether a retry could have avoided a failure.
 
@@ -20,4 +20,15 @@ Unchanged: two disks are never lost at once, since that needs the operator. The 
 | `--seed 2 --count 20 --kind old_disk,kill_all_nodes,empty_disk,corrupt_log,pause_node` | 4 | 716 |
 | `--seed 3 --count 27 --kind old_disk,kill_all_nodes,isolate_node,stop_node,failed_writes,pause_private_postgres,kill_node,old_disk,kill_all_nodes` | 4 | 1,058 |
 
-Not run: faults over 8 s, and the new overlaps with `hung_disk`, `full_disk` and `clock_skew`.
+Later runs had four cores, the first two rows shared with other work. CI's options passed three more times. No run lost a query or a result, or had a wrong answer.
+
+| Options | Acknowledged | Outcome |
+|---|---|---|
+| `--seed 11 --count 24 --rate 4 --kind old_disk,kill_all_nodes,hung_disk,full_disk,clock_skew,corrupt_log` | 809 | 6 stalls |
+| `--seed 12 --count 26 --rate 4` | 861 | No violation |
+| `--seed 15 --count 20 --rate 4 --overlap 2 --min-hold-ms 3000 --kind drop_incoming,drop_outgoing,old_disk,kill_node,cut_gateway` | 904 | No violation |
+| `--seed 13 --count 12 --rate 3 --min-hold-ms 10000 --max-hold-ms 40000 --kind pause_node,kill_all_nodes,empty_disk,corrupt_log,isolate_node,drop_incoming` | 414 | No violation, but 20 HTTP queries failed with healthy sources |
+| The same, with bug-history-44.md, bug-fenced-gateway.md and the first fix of bug-isolated-gateway.md | 432 | 1 such failure, 2 stalls |
+| The same, with the second fix | 415 | No such failure, 1 stall |
+
+**Open.** The stalls are violations, and the limit was not raised for them. Each query spanned two or three outages of the quorum with only seconds between them. The four that were traced succeeded at their coordinators. Queries that used to fail in such an outage now wait, so they can reach the limit.

@@ -11,4 +11,4 @@ outlast the detection of a paused gateway, whose source is healthy. Even 4 s did
 
 **Test.** `CatalogServiceTest.proofIsNotAwaitedLongWhileItsSourceHasNoGateway`. `outageOfARegionDelaysAProofByUnderASecond` is expected to fail.
 
-**Cost.** The lookups still wait up to 4 s at the start of an outage.
+**Cost.** The lookups still wait up to 4 s at the start of an outage, which that test reproduces, or 2 s more for the pings of bug-history-49.md. Until a timeout has passed, a silent region looks like a paused gateway.
