@@ -55,3 +55,13 @@ At `30adc076`, after the fix of bug-K53.md, on the same cores. The other four re
 | `steady`, and three bursts of its short queries | None refused; median estimate error 4% on the steady load | Passed |
 | Six bursts of 200 `dashboard` queries | None refused; the last answers after 2.6 to 3.4 s | Passed |
 | The overload of bug-K18.md, three runs | 6 of 52, 1 of 63 and 2 of 56 accepted queries were late, up to 17 s | **Failed** |
+
+## Third run
+
+After the second fix of bug-K35.md, on the same cores of a busy machine. Only `source_link` was repeated, on one cluster.
+
+| Load | Accepted | Late | Longest, s | Refused | Goodput | Verdict |
+|---|---|---|---|---|---|---|
+| 2x | 59 | 0 | 7.9 | 52 | 95% | Passed |
+| 5x | 56 | 0 | 10.0 | 221 | 89% | Passed |
+| 10x, three times | 54, 56, 57 | 0 | 14.2, 10.1, 9.0 | 501, 499, 498 | 97, 84, 81% | Passed |

@@ -8,8 +8,12 @@
 
 **Fix.** That path is a link like any other, coordinators report their transfers on busy links to each other, and the estimate includes the wait at a link. The runs with 60 sources were not repeated.
 
-**What remains.** Small probes cannot refute a low bandwidth of such a path, so its estimate returns to a guess of 100 Mbit/s within 15 s without transfers. A sudden overload is admitted at that rate until the path is measured again. At ten times the capacity of 8 Mbit/s, 34 of 69 and 76 of 124 accepted queries were late in two runs, up to 33 s. Those examined, of the first run, had arrived in its first 2 s; at two and five times, none was. `ServerPathAdmissionTest.refusesAMinuteOfTransfersOverACongestedPathThatHasBeenIdle` is expected to fail. Keeping the last measured rate for admission was considered and not built: it would refuse bursts after a congestion has ended, and would not help a path that was never measured.
+**Second cause.** Small probes cannot tell a slow path from a server that paces its packets, so the estimate returns to a default of 100 Mbit/s within 15 s without transfers. Admission took that default for a measurement, both for the wait and for whether to report transfers to other coordinators. At ten times the capacity of 8 Mbit/s, 34 of 69 and 76 of 124 accepted queries were late in two runs, up to 33 s.
 
-**Test.** `ServerPathAdmissionTest.refusesAMinuteOfTransfersOverACongestedPath`; `AdmissionControllerTest.countsOtherCoordinatorsTransfersUntilTheirReportExpires`.
+**Second fix.** A path also keeps the rate at which it was last saturated, and admission uses the lower of the two. A probe or result that is 1.5 times faster discards that rate, and it expires after 10 minutes. Plans still use the estimate. A first version raised the rate to that of the faster sample instead; that is only a lower bound, and it refused a burst on a recovered path. Three overloads at ten times the capacity had no late query; see admission-overload-matrix.md.
 
-**Cost.** Up to four small messages a second to each node while a link has over 0.5 s of transfers.
+**What remains.** A path that has not been saturated in the last 10 minutes, or that has slowed down while idle, is still overloaded at its assumed rate until transfers have measured it, for about 2 s. `ServerPathAdmissionTest.refusesTheBurstOverASlowPathThatWasNeverSaturated` is expected to fail.
+
+**Test.** `ServerPathAdmissionTest`; `AdmissionControllerTest.countsOtherCoordinatorsTransfersUntilTheirReportExpires`.
+
+**Cost.** Up to four small messages a second to each node while a link has over 0.5 s of transfers. One more field in a link's report. If a server paces its packets (BBR), probes prove only about 35 kB per round trip. After a congestion has ended, a burst of over `max_queue_ms` at the old rate can then be partly refused, until a large result has arrived or the rate has expired. That was not measured.

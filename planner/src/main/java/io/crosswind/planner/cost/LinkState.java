@@ -11,6 +11,8 @@ package io.crosswind.planner.cost;
  * @param logDeviation the standard deviation of the logarithm of {@code bytesPerSecond}
  * @param isPaced whether the sender spreads a window over the round trip, as BBR does. Otherwise a
  *     transfer waits a whole round trip for each further window.
+ * @param saturatedBytesPerSecond the rate at which the path was last saturated; 0 if unknown or
+ *     refuted by a faster sample. Unlike {@code bytesPerSecond}, it does not decay to a default.
  */
 public record LinkState(
     boolean isUp,
@@ -20,7 +22,8 @@ public record LinkState(
     double lossRate,
     double queuedByteCount,
     double logDeviation,
-    boolean isPaced) {
+    boolean isPaced,
+    double saturatedBytesPerSecond) {
   /** The state assumed for a path that has no measurement yet. */
   public static final LinkState UNMEASURED = new LinkState(true, 0.05, 12e6, 12e6, 0, 0, 1);
 
@@ -34,6 +37,28 @@ public record LinkState(
 
   /** A quiet link carries too few segments to tell this loss rate from 0. */
   private static final double UNSEEN_LOSS_RATE = 0.002;
+
+  /** Creates a state without {@code saturatedBytesPerSecond}. */
+  public LinkState(
+      boolean isUp,
+      double roundTripSeconds,
+      double bytesPerSecond,
+      double initialBytesPerSecond,
+      double lossRate,
+      double queuedByteCount,
+      double logDeviation,
+      boolean isPaced) {
+    this(
+        isUp,
+        roundTripSeconds,
+        bytesPerSecond,
+        initialBytesPerSecond,
+        lossRate,
+        queuedByteCount,
+        logDeviation,
+        isPaced,
+        0);
+  }
 
   /** Creates the state of a paced path. */
   public LinkState(
@@ -58,6 +83,22 @@ public record LinkState(
   /** Returns an idle path without loss, on which TCP has already reached the full rate. */
   public static LinkState of(double roundTripSeconds, double bytesPerSecond) {
     return new LinkState(true, roundTripSeconds, bytesPerSecond, bytesPerSecond, 0, 0, 0.1);
+  }
+
+  /** Returns this state with its rates capped at {@code saturatedBytesPerSecond}, if known. */
+  public LinkState limitToSaturatedRate() {
+    return saturatedBytesPerSecond == 0
+        ? this
+        : new LinkState(
+            isUp,
+            roundTripSeconds,
+            Math.min(bytesPerSecond, saturatedBytesPerSecond),
+            Math.min(initialBytesPerSecond, saturatedBytesPerSecond),
+            lossRate,
+            queuedByteCount,
+            logDeviation,
+            isPaced,
+            saturatedBytesPerSecond);
   }
 
   /** Returns the one-way time of a transfer that starts now. */

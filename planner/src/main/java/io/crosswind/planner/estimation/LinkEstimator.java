@@ -37,6 +37,9 @@ public final class LinkEstimator {
 
   private static final double FAST_OUTLIER_LIKELIHOOD = 1e-4;
 
+  /** Samples of a server that paces its packets may never refute an outdated saturated rate. */
+  private static final double SATURATED_RATE_TTL_SECONDS = 600;
+
   private final RoundTripFilter roundTrip = new RoundTripFilter();
   private final StateFilter secondsPerByte =
       new StateFilter(
@@ -47,6 +50,8 @@ public final class LinkEstimator {
   private final boolean isPaced;
   private double initialBytesPerSecond = Double.NaN;
   private double stalledBytesPerSecond = Double.POSITIVE_INFINITY;
+  private double saturatedBytesPerSecond;
+  private double saturationSeconds = Double.NEGATIVE_INFINITY;
   private double unackedByteCount;
   private boolean isUp = true;
   private boolean isCpuSaturated;
@@ -104,7 +109,8 @@ public final class LinkEstimator {
         getLossRate(),
         Math.max(0, unackedByteCount - bytesPerSecond * roundTrip.getSeconds()),
         Math.min(MAX_LOG_DEVIATION, secondsPerByte.getLogDeviation(nowSeconds)),
-        isPaced);
+        isPaced,
+        nowSeconds - saturationSeconds < SATURATED_RATE_TTL_SECONDS ? saturatedBytesPerSecond : 0);
   }
 
   public boolean hasRoundTrip() {
@@ -162,6 +168,23 @@ public final class LinkEstimator {
                   SLOW_OUTLIER_LIKELIHOOD + (fitsLoss ? lossProbability / 2 : 0));
         });
     sampleSeconds = nowSeconds;
+    // A maxSeconds of 0 results from a round trip estimate that is too high, and bounds nothing.
+    double minBytesPerSecond = maxSeconds > 0 ? byteCount / (maxSeconds + noiseSeconds) : 0;
+    if (minBytesPerSecond > StateFilter.STEP_RATIO * saturatedBytesPerSecond) {
+      saturatedBytesPerSecond = 0;
+    }
+  }
+
+  /** Records that the bottleneck was busy for {@code seconds}, and delivered {@code byteCount}. */
+  void addSaturatedSample(double nowSeconds, double byteCount, double seconds) {
+    addSample(nowSeconds, byteCount, seconds, seconds);
+    double bytesPerSecond = getRate(nowSeconds);
+    boolean isOutlier =
+        Math.abs(Math.log(bytesPerSecond * seconds / byteCount)) > Math.log(StateFilter.STEP_RATIO);
+    if (!isOutlier && !isCpuSaturated) {
+      saturatedBytesPerSecond = bytesPerSecond;
+      saturationSeconds = nowSeconds;
+    }
   }
 
   /** Bounds the bandwidth while a transfer is overdue. Infinity removes the bound. */

@@ -68,7 +68,8 @@ public sealed interface Report {
       var other = (ServerReport) sent;
       return isLagging != other.isLagging
           || isLoadChanged(load, other.load)
-          || isLinkChanged(path, other.path);
+          || isLinkChanged(path, other.path)
+          || isLinkChanged(path.limitToSaturatedRate(), other.path.limitToSaturatedRate());
     }
   }
 

@@ -56,7 +56,7 @@ public final class ResultSampler {
 
   /** Records an interval of a running transfer throughout which the server waited for the path. */
   public void recordSaturatedTransfer(double nowSeconds, double byteCount, double seconds) {
-    link.addSample(nowSeconds, Math.max(1, byteCount), seconds, seconds);
+    link.addSaturatedSample(nowSeconds, Math.max(1, byteCount), seconds);
   }
 
   /** Records a probe whose answer had {@code byteCount} bytes of padding. */

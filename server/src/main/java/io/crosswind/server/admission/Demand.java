@@ -145,13 +145,15 @@ record Demand(long stageId, Resource resource, double amount, @Nullable LinkStat
                 stage.work().expected().rowCount(),
                 stage.work().expected().byteCount(),
                 server.path().roundTripSeconds()));
+    // The estimate of an idle path decays to a default, at which an overload would be admitted.
+    LinkState path = server.path().limitToSaturatedRate();
     Map.of(
             new Resource.LinkResource(gatewayRegion, server.region()), inputByteCount,
             new Resource.LinkResource(server.region(), gatewayRegion), outputByteCount)
         .forEach((link, byteCount) -> {
           // No priority lets a small result overtake others on this path.
           if (byteCount > 0) {
-            demands.add(new Demand(stage.id(), link, byteCount, server.path()));
+            demands.add(new Demand(stage.id(), link, byteCount, path));
           }
         });
   }

@@ -1,5 +1,6 @@
 package io.crosswind.server.admission;
 
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosswind.planner.cost.LinkState;
@@ -27,10 +28,53 @@ class ServerPathAdmissionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the bandwidth of an idle path to a server returns to a guess",
-      withExceptions = AssertionError.class)
   void refusesAMinuteOfTransfersOverACongestedPathThatHasBeenIdle() {
+    checkBurstIsRefused(createCongestedSampler().getLink().getState(90));
+  }
+
+  @Test
+  void refusesTheBurstAfterProbesThatFitTheCongestedRate() {
+    ResultSampler sampler = createCongestedSampler();
+    for (int seconds = 60; seconds < 90; seconds++) {
+      sampler.recordPadding(seconds, 11_000, 0.111);
+    }
+    checkBurstIsRefused(sampler.getLink().getState(90));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "probes cannot distinguish a path of 1 MB/s from a server that paces its packets",
+      withExceptions = AssertionError.class)
+  void refusesTheBurstOverASlowPathThatWasNeverSaturated() {
+    var sampler = new ResultSampler();
+    for (int seconds = 0; seconds < 30; seconds++) {
+      sampler.getLink().recordRoundTrip(seconds, 0.1);
+      sampler.recordPadding(seconds, 11_000, 0.111);
+    }
+    checkBurstIsRefused(sampler.getLink().getState(30));
+  }
+
+  @Test
+  void admitsTheBurstAfterAFastProbe() {
+    ResultSampler sampler = createCongestedSampler();
+    sampler.recordPadding(89, 11_000, 0.1009);
+    checkBurstIsAdmitted(sampler.getLink().getState(90));
+  }
+
+  @Test
+  void admitsTheBurstAfterAFastResult() {
+    ResultSampler sampler = createCongestedSampler();
+    sampler.recordResult(89, 5e6, 0.6);
+    checkBurstIsAdmitted(sampler.getLink().getState(90));
+  }
+
+  @Test
+  void admitsTheBurstAfterTheSaturatedRateHasExpired() {
+    checkBurstIsAdmitted(createCongestedSampler().getLink().getState(630));
+  }
+
+  /** Returns a path that was saturated at 1 MB/s until second 30, and idle until second 60. */
+  private static ResultSampler createCongestedSampler() {
     var sampler = new ResultSampler();
     for (int seconds = 0; seconds < 60; seconds++) {
       sampler.getLink().recordRoundTrip(seconds, 0.1);
@@ -38,11 +82,19 @@ class ServerPathAdmissionTest {
         sampler.recordSaturatedTransfer(seconds, 1e6, 1);
       }
     }
-    checkBurstIsRefused(sampler.getLink().getState(90));
+    return sampler;
+  }
+
+  private static void checkBurstIsRefused(LinkState path) {
+    assertThatThrownBy(() -> submitBurst(path)).isInstanceOf(QueryException.class);
+  }
+
+  private static void checkBurstIsAdmitted(LinkState path) {
+    assertThatNoException().isThrownBy(() -> submitBurst(path));
   }
 
   /** Submits 60 transfers of 1 MB at once. */
-  private static void checkBurstIsRefused(LinkState path) {
+  private static void submitBurst(LinkState path) {
     var server = new Site.Server("orders", "orders", "us", 0);
     var telemetry = new FixedTelemetry();
     LoadState idle = LoadState.of(1, 4, 1);
@@ -70,12 +122,8 @@ class ServerPathAdmissionTest {
                 false,
                 List.of()));
 
-    assertThatThrownBy(
-            () -> {
-              for (int index = 0; index < 60; index++) {
-                var _ = admission.admitQuery("ann", admission.admitAnalysis("ann", () -> plan));
-              }
-            })
-        .isInstanceOf(QueryException.class);
+    for (int index = 0; index < 60; index++) {
+      var _ = admission.admitQuery("ann", admission.admitAnalysis("ann", () -> plan));
+    }
   }
 }
