@@ -98,6 +98,7 @@ final class ClusterChecker {
           try {
             var _ = files.createListenerContext();
             CertificateAuthority.checkKeyPair(files);
+            CertificateAuthority.checkCertificateChain(files);
           } catch (ConfigException | IOException | GeneralSecurityException failure) {
             report.addError("node \"%s\": %s".formatted(nodeId, failure.getMessage()));
           }

@@ -1,5 +1,6 @@
 package io.crosswind.server.config;
 
+import com.google.common.base.Throwables;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -10,19 +11,25 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.Signature;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -139,6 +146,47 @@ public final class CertificateAuthority {
       throw new ConfigException(
           "%s is not the key of %s".formatted(files.keyFile(), files.certificateFile()));
     }
+  }
+
+  /**
+   * Throws {@link ConfigException} unless a peer with the authority file of {@code files} would
+   * trust its certificate.
+   */
+  public static void checkCertificateChain(NodeCertificate files)
+      throws IOException, GeneralSecurityException {
+    KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+    authorities.load(null, null);
+    for (X509Certificate authority : readCertificates(files.authorityFile())) {
+      authorities.setCertificateEntry(Integer.toString(authorities.size()), authority);
+    }
+    var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    factory.init(authorities);
+    try {
+      // "UNKNOWN" is the authentication type of TLS 1.3.
+      ((X509TrustManager) factory.getTrustManagers()[0])
+          .checkServerTrusted(readCertificates(files.certificateFile()), "UNKNOWN");
+    } catch (CertificateException failure) {
+      throw new ConfigException(
+          "%s is not valid under the authority %s: %s"
+              .formatted(
+                  files.certificateFile(),
+                  files.authorityFile(),
+                  Throwables.getRootCause(failure).getMessage()),
+          failure);
+    }
+  }
+
+  private static X509Certificate[] readCertificates(Path file)
+      throws IOException, CertificateException {
+    List<X509Certificate> certificates = new ArrayList<>();
+    try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
+      for (Object content = parser.readObject(); content != null; content = parser.readObject()) {
+        if (content instanceof X509CertificateHolder holder) {
+          certificates.add(new JcaX509CertificateConverter().getCertificate(holder));
+        }
+      }
+    }
+    return certificates.toArray(X509Certificate[]::new);
   }
 
   private static X509v3CertificateBuilder createBuilder(

@@ -3,6 +3,7 @@ package io.crosswind.server.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import io.crosswind.server.config.CertificateAuthority;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.TableConfig;
@@ -204,6 +205,24 @@ class InitAndCheckTest {
         .endsWith("exit code 1");
 
     Files.delete(keyFile);
+    assertThat(runCommand(directory, "check")).endsWith(": valid\n");
+  }
+
+  @Test
+  void checkRejectsAnAuthorityFileWithoutTheIssuerOfTheNodeCertificate() throws IOException {
+    writeConfiguration("security: {certificate_dir: certificates}\n");
+    runCommand(directory, "create-certificates");
+    Path authorityFile = directory.resolve("certificates/ca.crt");
+    String issuerPem = Files.readString(authorityFile);
+    var _ = CertificateAuthority.openDirectory(directory.resolve("other"));
+    String otherPem = Files.readString(directory.resolve("other/ca.crt"));
+
+    Files.writeString(authorityFile, otherPem);
+    assertThat(runCommand(directory, "check"))
+        .contains("n0.crt is not valid under")
+        .endsWith("exit code 1");
+
+    Files.writeString(authorityFile, otherPem + issuerPem);
     assertThat(runCommand(directory, "check")).endsWith(": valid\n");
   }
 
