@@ -2,8 +2,10 @@ package io.crosswind.server.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
@@ -61,6 +63,9 @@ public final class SourceProbe {
   private static final Duration IMPORT_CONNECTION_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
+  /** A login takes one of the server's connections, so a node reuses its outcome for this long. */
+  private static final Duration LOGIN_INTERVAL = Duration.ofSeconds(1);
+
   /** Equal requests are sent at most this often, and the queries in between share the next. */
   private static final Duration SHARING_INTERVAL = Duration.ofMillis(10);
 
@@ -71,8 +76,8 @@ public final class SourceProbe {
   /** {@code change} is null if the tables are as the caller assumes, or cannot be read. */
   public record Response(boolean isReachable, @Nullable QueryError change) {}
 
-  /** Asks any node whether {@code server} answers it. */
-  public record PingRequest(String server) {}
+  /** Asks any node whether {@code server} answers it, or accepts its login. */
+  public record PingRequest(String server, boolean needsLogin) {}
 
   private final Membership membership;
   private final Exchange exchange;
@@ -97,9 +102,20 @@ public final class SourceProbe {
     exchange.registerCallHandler(Request.class, (_, request) -> serveRequest(request));
     SharedReads<String, Boolean> pings =
         new SharedReads<>(server -> gateway.pingServer(server, PING_TIMEOUT));
+    AsyncLoadingCache<String, Boolean> logins =
+        Caffeine.newBuilder()
+            .expireAfterWrite(LOGIN_INTERVAL)
+            .executor(Thread::startVirtualThread)
+            .buildAsync(gateway::tryLogIn);
     exchange.registerCallHandler(
         PingRequest.class,
-        (_, request) -> new Response(pings.requestRead(request.server()).join(), null));
+        (_, request) -> {
+          CompletableFuture<Boolean> outcome =
+              request.needsLogin()
+                  ? logins.get(request.server())
+                  : pings.requestRead(request.server());
+          return new Response(outcome.join(), null);
+        });
   }
 
   /** Returns, by source, the partitions of {@code tables} whose values a constraint proves. */
@@ -167,7 +183,10 @@ public final class SourceProbe {
                   }
                   CompletableFuture<Set<String>> ping =
                       pingStart.thenApplyAsync(
-                          _ -> listReachingNodes(request.server()), Thread::startVirtualThread);
+                          _ ->
+                              listReachingNodes(
+                                  new PingRequest(request.server(), false), PING_TIMEOUT),
+                          Thread::startVirtualThread);
                   try {
                     return callGateway(
                         request,
@@ -200,15 +219,15 @@ public final class SourceProbe {
     return responses.stream().anyMatch(response -> response.join().isReachable());
   }
 
-  /** Returns the live nodes whose ping {@code server} answers. */
-  private Set<String> listReachingNodes(String server) {
+  /** Returns the live nodes at which {@code request} succeeds within {@code timeout}. */
+  private Set<String> listReachingNodes(PingRequest request, Duration timeout) {
     Map<String, CompletableFuture<Boolean>> answers = new HashMap<>();
     for (NodeConfig node : membership.listNodes()) {
       if (membership.isAlive(node.id())) {
         answers.put(
             node.id(),
             exchange
-                .call(node.id(), new PingRequest(server), Response.class, PING_TIMEOUT)
+                .call(node.id(), request, Response.class, timeout)
                 .thenApply(Response::isReachable)
                 .exceptionally(_ -> false));
       }
@@ -216,18 +235,28 @@ public final class SourceProbe {
     return Set.copyOf(Maps.filterValues(answers, CompletableFuture::join).keySet());
   }
 
-  /** Returns whether only the path from {@code gatewayNode} to {@code server} has failed. */
-  private boolean isGatewayCutOff(String gatewayNode, String server, Supplier<Set<String>> ping) {
+  /**
+   * Returns whether {@code gatewayNode} lacks a path or a login to {@code server} that another node
+   * has.
+   */
+  private boolean isGatewayCutOff(
+      String gatewayNode, String server, Supplier<Set<String>> ping, Supplier<Set<String>> login) {
     if (membership.listNodes().size() == 1 || membership.isServerUnreachable(server)) {
       return false;
     }
     Set<String> reachingNodes = ping.get();
+    if (reachingNodes.contains(gatewayNode) && reachingNodes.size() > 1) {
+      reachingNodes = login.get();
+    }
     return !reachingNodes.isEmpty() && !reachingNodes.contains(gatewayNode);
   }
 
   /** {@code ping} distinguishes a failed gateway from an outage that includes the server. */
   private Response callGateway(Request request, Supplier<Set<String>> ping) {
     boolean isServerReachable = false;
+    Supplier<Set<String>> login =
+        Suppliers.memoize(
+            () -> listReachingNodes(new PingRequest(request.server(), true), CALL_TIMEOUT));
     Optional<String> firstGateway = membership.findGateway(request.server());
     // One attempt counts for at most its timeout, so that a pause of this node does not end the
     // wait.
@@ -243,10 +272,10 @@ public final class SourceProbe {
       Duration remaining =
           (isServerReachable ? REACHABLE_FAILOVER_TIMEOUT : timeout).minusNanos(waitNanos);
       if (!remaining.isPositive()) {
-        if (isServerReachable && currentGateway.isEmpty()) {
+        if (isServerReachable && (currentGateway.isEmpty() || !request.tables().isEmpty())) {
           throw new QueryException(
               SqlState.CONNECTION_FAILURE,
-              "source \"%s\" has had no gateway for %d s, so the constraints of its partitions cannot be confirmed"
+              "source \"%s\" has had no gateway that reaches it for %d s, so the constraints of its partitions cannot be confirmed"
                   .formatted(request.source(), REACHABLE_FAILOVER_TIMEOUT.toSeconds()));
         }
         return new Response(false, null);
@@ -260,7 +289,7 @@ public final class SourceProbe {
                   .join());
       if (response.isPresent()) {
         if (response.get().isReachable()
-            || !isGatewayCutOff(currentGateway.orElseThrow(), request.server(), ping)) {
+            || !isGatewayCutOff(currentGateway.orElseThrow(), request.server(), ping, login)) {
           return response.get();
         }
         isServerReachable = true;

@@ -3,6 +3,7 @@ package io.crosswind.server.source;
 import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.batch.SpoolFactory;
@@ -132,6 +133,22 @@ public final class SourceGateway implements AutoCloseable {
   public boolean pingServer(String serverName, Duration timeout) {
     return getConfig().listServers().stream()
         .anyMatch(server -> server.name().equals(serverName) && driver.pingServer(server, timeout));
+  }
+
+  /**
+   * Returns whether the server accepts this node's login, or lacks only a free connection, which
+   * affects all nodes alike. This node need not be the server's gateway.
+   */
+  public boolean tryLogIn(String serverName) {
+    ClusterConfig current = getConfig();
+    try {
+      return current.listServers().stream()
+          .anyMatch(server ->
+              server.name().equals(serverName)
+                  && driver.inspectServer(server, current.security(), _ -> true));
+    } catch (QueryException failure) {
+      return failure.getError().sqlState().equals(SqlState.TOO_MANY_CONNECTIONS);
+    }
   }
 
   /** See {@link TableInspector#readDependencyHash}. It needs no slot. */

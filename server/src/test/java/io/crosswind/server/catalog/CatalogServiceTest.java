@@ -54,6 +54,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node n0 is the gateway of sources a and b, and the assertions read the catalog of node n1. */
@@ -420,6 +422,51 @@ class CatalogServiceTest {
     Thread.sleep(4_000);
     isLinkCut.set(false);
     assertThat(response.get().change()).isNotNull();
+  }
+
+  @Test
+  void proofIsAwaitedWhileTheSourceRejectsOnlyItsGatewayLogin() throws Exception {
+    var isRejected = new AtomicBoolean(true);
+    CompletableFuture<SourceProbe.Response> response =
+        requestProof(createRejectedDriver("28000", isRejected::get), new PostgresDriver(_ -> null));
+    Thread.sleep(4_000);
+    isRejected.set(false);
+    assertThat(response.get().change()).isNotNull();
+  }
+
+  @Test
+  void proofFailsIfTheRejectedGatewayIsNotReplaced() throws Exception {
+    CompletableFuture<SourceProbe.Response> response =
+        requestProof(createRejectedDriver("28000", () -> true), new PostgresDriver(_ -> null));
+    assertThatThrownBy(response::join).hasMessageContaining("no gateway that reaches it");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"28000", SqlState.TOO_MANY_CONNECTIONS})
+  void sourceThatRejectsEveryNodeIsUnreachable(String sqlState) throws Exception {
+    SourceDriver driver = createRejectedDriver(sqlState, () -> true);
+    assertThat(requestProof(driver, driver).get()).isEqualTo(new SourceProbe.Response(false, null));
+  }
+
+  private CompletableFuture<SourceProbe.Response> requestProof(
+      SourceDriver gatewayDriver, SourceDriver callerDriver) throws IOException {
+    ClusterConfig config = createConfig("b", TABLES);
+    startNode(config, "n0", new FakeMembership(config, "n0", "n0", 1), gatewayDriver);
+    return startNode(config, "n1", new FakeMembership(config, "n1", "n0", 1), callerDriver)
+        .getSourceProbe()
+        .sendRequest(createStaleRequest(config));
+  }
+
+  private static SourceDriver createRejectedDriver(String sqlState, BooleanSupplier isRejected) {
+    var driver = new PostgresDriver(_ -> null);
+    return Reflection.newProxy(
+        SourceDriver.class,
+        (_, method, arguments) -> {
+          if (isRejected.getAsBoolean() && !method.getName().equals("pingServer")) {
+            throw new QueryException(sqlState, "the login is rejected");
+          }
+          return invokeMethod(method, driver, arguments);
+        });
   }
 
   @Test
