@@ -15,11 +15,15 @@ refused results of unchanged granted views (operations-64).
 the stages must be readable or be one of the analysis. If a name is gone, or a view was saved since the upgrade, each must be readable by its own
 grant. If the stages then name no table of a source, all its views must be.
 
-**Limit.** 0.2.0 recorded nothing else. A user who drops or replaces a saved view over a granted view loses its old results. A source view whose
-definition stands in a stage, beside another table's name, is checked only by the analysis. Both end with the results' retention.
+**Source views without a name.** A stage has the definition of a view that calls `now()` in place of its name. Beside another table's name it went
+unchecked, so its result was served after a revocation. `InlinedViews` now finds the catalog's definitions in the stages, outermost first. If one is
+left that the catalog no longer has, and the analysis has no view of that server, the user must be able to read all relations of the sources there.
+
+**Limit.** 0.2.0 recorded nothing else. A user who drops or replaces a saved view over a granted view loses its old results. This ends with the
+results' retention.
 
 **Test.** `UpgradeTest.checksAResultOfEarlierReleaseByTheTablesThatItRead`, `refusesAResultOfEarlierReleaseWhoseTableIsOnlyBelowAnotherGrantedView`,
 `refusesAResultOfEarlierReleaseWhoseViewThatReleaseReplaced` (access-40) and `servesAResultOfEarlierReleaseWhoseGrantedViewReadsOtherTablesNow`, which failed without the fixes.
-`refusesAResultOfEarlierReleaseWhoseDroppedViewJoinedARevokedSourceView` is expected to fail.
+So did `refusesAResultOfEarlierReleaseWhoseDroppedViewJoinedARevokedSourceView` and `checksAResultOfEarlierReleaseByTheOutermostSourceViewOfItsStages`.
 
 **Cost.** Each read of such a result searches its stages for the catalog's tables. Not measured.

@@ -66,11 +66,14 @@ public final class QueryClock {
     if (definition == null) {
       return table;
     }
-    String bound =
-        CLOCK_CALL
-            .matcher(definition)
-            .replaceAll(match -> Matcher.quoteReplacement(formatValue(match, now)));
-    return table.withClockDefinition(bound);
+    return table.withClockDefinition(bindDefinition(definition, now));
+  }
+
+  /** Returns a view's {@code definition} with {@code now} in place of each clock call. */
+  public static String bindDefinition(String definition, Instant now) {
+    return CLOCK_CALL
+        .matcher(definition)
+        .replaceAll(match -> Matcher.quoteReplacement(formatValue(match, now)));
   }
 
   /** CAST, unlike {@code ::}, is also valid where the call was a FROM item. */

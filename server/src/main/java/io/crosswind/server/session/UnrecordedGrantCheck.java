@@ -19,6 +19,7 @@ import io.crosswind.server.query.ViewDefinition;
 import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.security.Client;
 import io.crosswind.server.security.User;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -51,11 +52,27 @@ record UnrecordedGrantCheck(
     Set<TableName> readableTables =
         query.map(analyzed -> Set.copyOf(analyzed.tables())).orElse(Set.of());
     for (SnapshotReport snapshot : report.snapshots()) {
-      // Without a match, the stages have a source view's definition in place of its name.
-      Collection<List<TableName>> tables =
-          listLogicalNames(snapshot.source(), table -> isNamedByStage(table, report));
-      if (tables.isEmpty() && query.isEmpty()) {
-        tables = listLogicalNames(snapshot.source(), table -> !table.isHeap());
+      List<List<TableName>> tables =
+          new ArrayList<>(
+              listLogicalNames(snapshot.source(), table -> isNamedByStage(table, report)));
+      var inlinedViews = InlinedViews.findViews(report, snapshot.server(), database.getCatalog());
+      // Views with one definition have the same rows, so a grant on any of them suffices.
+      for (String definition : inlinedViews.definitions()) {
+        List<TableName> names =
+            listLogicalNames(
+                    snapshot.source(), table -> definition.equals(table.traits().clockDefinition()))
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+        if (!names.isEmpty()) {
+          tables.add(names);
+        }
+      }
+      if (inlinedViews.hasUnknownView()
+          && !containsSourceView(readableTables, report, snapshot.server())) {
+        tables.addAll(listLogicalNames(snapshot.source(), _ -> true));
+      } else if (tables.isEmpty() && query.isEmpty()) {
+        tables.addAll(listLogicalNames(snapshot.source(), table -> !table.isHeap()));
       }
       for (List<TableName> names : tables) {
         if (names.stream()
@@ -64,6 +81,15 @@ record UnrecordedGrantCheck(
         }
       }
     }
+  }
+
+  /** Returns whether one of {@code names} may be a view of a source on {@code server}. */
+  private boolean containsSourceView(Set<TableName> names, QueryReport report, String server) {
+    return report.snapshots().stream()
+        .filter(snapshot -> snapshot.server().equals(server))
+        .flatMap(snapshot -> listLogicalNames(snapshot.source(), table -> !table.isHeap()).stream())
+        .flatMap(List::stream)
+        .anyMatch(names::contains);
   }
 
   /** Returns the views that the user may read only with the grants on their inputs. */

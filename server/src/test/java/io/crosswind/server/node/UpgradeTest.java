@@ -188,9 +188,6 @@ class UpgradeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the stage has the source view's definition in place of its name",
-      withExceptions = AssertionError.class)
   void refusesAResultOfEarlierReleaseWhoseDroppedViewJoinedARevokedSourceView() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(1)) {
       cluster
@@ -219,6 +216,49 @@ class UpgradeTest {
         OutdatedUsersFileTest.writeUser(
             usersFile, "analyst", TestCluster.PASSWORD, "crm.customers", "crm.bonuses");
 
+        assertThat(client.getPath(path).body()).contains("42501");
+      }
+    }
+  }
+
+  @Test
+  void checksAResultOfEarlierReleaseByTheOutermostSourceViewOfItsStages() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1)) {
+      cluster
+          .getSource()
+          .executeScript(
+              "crm",
+              """
+              CREATE TABLE bonuses AS SELECT 1 AS id, 777 AS bonus;
+              CREATE VIEW due AS SELECT * FROM bonuses WHERE now() > '2000-01-01';
+              CREATE VIEW payable AS SELECT * FROM due WHERE current_date > '2000-01-01';
+              CREATE VIEW duplicate AS SELECT * FROM due WHERE current_date > '2000-01-01'
+              """);
+      Path usersFile = upgradeWithUsers(cluster, text -> text);
+      cluster.waitUntilReady(0);
+      OutdatedUsersFileTest.writeUser(
+          usersFile, "analyst", TestCluster.PASSWORD, "crm.customers", "crm.payable");
+      try (var client = new ApiClient(cluster, 0, "analyst", TestCluster.PASSWORD);
+          Connection connection = cluster.connect(0, "analyst");
+          var statement = connection.createStatement()) {
+        statement.execute(
+            "CREATE VIEW joined AS SELECT bonus FROM crm.customers JOIN crm.payable USING (id)");
+        JsonNode report =
+            client.getPath(client.waitForQuery(client.postSql("TABLE joined"))).parseJson();
+        String path =
+            "/v1/queries/%s/results"
+                .formatted(copyQueryWithoutAccess(cluster, report.path("id").asText()));
+        statement.execute("DROP VIEW joined");
+        assertThat(client.getPath(path).parseJson().path("rows")).hasToString("[[\"777\"]]");
+
+        OutdatedUsersFileTest.writeUser(
+            usersFile, "analyst", TestCluster.PASSWORD, "crm.customers", "crm.due");
+        assertThat(client.getPath(path).body()).contains("42501");
+
+        cluster.getSource().executeScript("crm", "DROP VIEW due CASCADE");
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> !client.getPath("/v1/tables").body().contains("bonus"));
         assertThat(client.getPath(path).body()).contains("42501");
       }
     }
