@@ -167,11 +167,15 @@ public final class SourceCasts {
                 scalar -> scalar instanceof Scalar.Call call && mayUseCast(call, type, catalog)))
         || (hasCast(type, "json", /* isOutput= */ true)
             && Relations.formatTree(query).contains("json"))) {
-      throw new QueryException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "cannot evaluate the user-defined cast of type %s outside its source; put the cast in a view there"
-              .formatted(type.name()));
+      throw createCastError(type);
     }
+  }
+
+  public static QueryException createCastError(UserType type) {
+    return new QueryException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "cannot evaluate the user-defined cast of type %s outside its source; put the cast in a view there"
+            .formatted(type.name()));
   }
 
   private static boolean mayUseCast(Scalar.Call call, UserType type, Catalog catalog) {

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -57,6 +58,18 @@ final class ParameterMarkers {
   }
 
   String insertMarkers(String sql) {
+    return replaceParameters(
+        sql,
+        number ->
+            "(%s.%s(%d))"
+                .formatted(
+                    LocalServer.WORK_SCHEMA,
+                    functionsByType.get(parameterTypes.get(number - 1)),
+                    number));
+  }
+
+  /** Replaces each {@code $number} in {@code sql} with the result of {@code formatter}. */
+  static String replaceParameters(String sql, IntFunction<String> formatter) {
     List<SqlToken> tokens = SqlLexer.tokenizeSql(sql);
     var marked = new StringBuilder();
     int copiedEnd = 0;
@@ -67,12 +80,7 @@ final class ParameterMarkers {
         int number = Integer.parseInt(digits);
         marked
             .append(sql, copiedEnd, tokens.get(index - 1).start())
-            .append(
-                "(%s.%s(%d))"
-                    .formatted(
-                        LocalServer.WORK_SCHEMA,
-                        functionsByType.get(parameterTypes.get(number - 1)),
-                        number));
+            .append(formatter.apply(number));
         copiedEnd = tokens.get(index).start() + digits.length();
       }
     }

@@ -14,6 +14,7 @@ import io.crosswind.server.local.AttributeBindings;
 import io.crosswind.server.local.EnumLabelBindings;
 import io.crosswind.server.local.LocalSettings;
 import io.crosswind.server.local.PipelineExecutor;
+import io.crosswind.server.local.SourceCastCheck;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
@@ -171,7 +172,44 @@ record TableEditor(
                   catalog);
             });
     checkRestorable(changed);
+    checkExpressionCasts(table, UtilityExpressions.listColumnConversions(sql));
+    checkCasts(changed, check -> check.checkTable(changed.getSqlName()));
     return changed;
+  }
+
+  /** Throws SQLSTATE 0A000 if {@code sql} needs a cast that only a source can evaluate. */
+  void checkStatementCasts(TemporaryTable table, String sql, List<Integer> parameterTypeOids) {
+    checkCasts(table, check -> check.checkStatement(sql, parameterTypeOids));
+  }
+
+  /** Like {@link #checkStatementCasts}, for {@code expressions} over the columns of the table. */
+  void checkExpressionCasts(TemporaryTable table, List<String> expressions) {
+    if (!expressions.isEmpty()) {
+      checkStatementCasts(
+          table,
+          "SELECT %s FROM %s".formatted(String.join(", ", expressions), table.getSqlName()),
+          List.of());
+    }
+  }
+
+  private void checkCasts(TemporaryTable table, Consumer<SourceCastCheck> action) {
+    Catalog catalog = evaluator.getCatalog();
+    if (!SourceCastCheck.hasSourceCasts(catalog)) {
+      return;
+    }
+    List<Command> commands = loadTable(table.withRows(ConstantRows.EMPTY));
+    var _ =
+        evaluator.runAndRollBack(
+            null,
+            user,
+            parameters.getTimeoutMillis(),
+            cancellation,
+            pipeline -> {
+              AttributeBindings.checkAttributes(pipeline, table.schema().definition());
+              pipeline.executePipeline(commands);
+              action.accept(new SourceCastCheck(pipeline, catalog));
+              return table;
+            });
   }
 
   /** An imported domain lacks its NOT NULL, so a column gets it unless it already holds a NULL. */

@@ -16,6 +16,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -204,6 +205,12 @@ final class TableWriter {
         portal.prepared.getQuery().columns().stream().map(column -> column.type().name()).toList();
     var collector = new TableEditor.RowCollector();
     try (MemoryAccount memory = memoryAccounts.get()) {
+      if (!conflictClause.isBlank()) {
+        String row = "SELECT " + String.join(", ", Collections.nCopies(types.size(), "NULL"));
+        editor
+            .get()
+            .checkStatementCasts(table, String.join("\n", prefix, row, conflictClause), List.of());
+      }
       queryRows.accept((batch, _, _) -> {
         collector.accept(batch);
         memory.addBytes(batch.getByteCount());
@@ -212,6 +219,7 @@ final class TableWriter {
           table,
           Effect.ADDS_QUERY_ROWS,
           TableEditor.createInsert(prefix, types, collector.toRows(types.size()), conflictClause),
+          List.of(),
           memory);
     } catch (QueryException failure) {
       throw new QueryException(failure.getError().withoutPosition(), failure);
@@ -234,7 +242,16 @@ final class TableWriter {
                 Command.of(change.text().sql(), portal.parameterValues.toArray(String[]::new))
                     .withParameterTypes(portal.prepared.parameterTypeOids()))
             .toList();
-    return relocateErrors(change.text(), () -> changeRows(table, effect, executions));
+    return relocateErrors(
+        change.text(),
+        () -> {
+          portals.stream()
+              .map(portal -> portal.prepared.parameterTypeOids())
+              .distinct()
+              .forEach(typeOids ->
+                  editor.get().checkStatementCasts(table, change.text().sql(), typeOids));
+          return changeRows(table, effect, executions);
+        });
   }
 
   private String copyRows(Statement.CopyFrom copy, CopySource source) {
@@ -257,8 +274,9 @@ final class TableWriter {
       Command command =
           Command.of(copy.text().sql())
               .withCopyInput(writer -> writer.writeBytes(data, start, data.length - start));
+      List<String> conditions = UtilityExpressions.listCopyConditions(copy.text().sql());
       return relocateErrors(
-          copy.text(), () -> insertRows(table, Effect.ADDS_ROWS, command, memory));
+          copy.text(), () -> insertRows(table, Effect.ADDS_ROWS, command, conditions, memory));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -301,8 +319,13 @@ final class TableWriter {
 
   /** Closes {@code inputMemory} before the table is charged, so that no row counts twice. */
   private String insertRows(
-      TemporaryTable table, Effect effect, Command insert, MemoryAccount inputMemory) {
+      TemporaryTable table,
+      Effect effect,
+      Command insert,
+      List<String> copyConditions,
+      MemoryAccount inputMemory) {
     TableEditor.Outcome outcome = editor.get().changeRows(table, effect, List.of(insert));
+    editor.get().checkExpressionCasts(table, copyConditions);
     inputMemory.close();
     storeTable(transaction.getTables(), outcome.table());
     return outcome.commandTags().getFirst();

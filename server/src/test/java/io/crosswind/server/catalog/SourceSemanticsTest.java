@@ -1,23 +1,29 @@
 package io.crosswind.server.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.SoftAssertions;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** Queries one node in front of sources that differ and change. Each test has its own tables. */
 class SourceSemanticsTest {
@@ -285,9 +291,6 @@ class SourceSemanticsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the private PostgreSQL runs the statement with the automatic cast",
-      withExceptions = AssertionError.class)
   void updateOfATemporaryTableDoesNotIgnoreAUserDefinedCast() throws SQLException {
     server.executeScript(
         "a",
@@ -311,6 +314,92 @@ class SourceSemanticsTest {
         }
       }
     }
+  }
+
+  @Test
+  void writeOfATemporaryTableIsRefusedOnlyIfItNeedsAUserDefinedCast() throws Exception {
+    server.executeScript(
+        "a",
+        """
+        CREATE TYPE tier AS ENUM ('lo', 'hi'); CREATE DOMAIN checked_tier AS tier;
+        CREATE FUNCTION format_tier(tier) RETURNS text IMMUTABLE LANGUAGE sql RETURN 'Low';
+        CREATE CAST (tier AS text) WITH FUNCTION format_tier AS ASSIGNMENT;
+        CREATE FUNCTION parse_tier(varchar) RETURNS tier IMMUTABLE LANGUAGE sql RETURN 'hi'::tier;
+        CREATE CAST (varchar AS tier) WITH FUNCTION parse_tier;
+        CREATE FUNCTION encode_tier(tier) RETURNS json IMMUTABLE LANGUAGE sql RETURN '1'::json;
+        CREATE CAST (tier AS json) WITH FUNCTION encode_tier;
+        CREATE TABLE tiers (id int, tier tier, checked checked_tier, history tier[], label text);
+        INSERT INTO tiers VALUES (1, 'lo', 'lo', '{lo}', 'lo')
+        """);
+    node.awaitTable("a.tiers");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement();
+        var update = connection.prepareStatement("UPDATE copied SET tier = ?::tier");
+        var insert =
+            connection.prepareStatement(
+                "INSERT INTO copied (tier) VALUES (?)" + ", (?)".repeat(100))) {
+      statement.execute("CREATE TEMP TABLE copied AS TABLE a.tiers");
+      statement.execute("CREATE UNIQUE INDEX ON copied (id)");
+      String conflictClause = " ON CONFLICT (id) DO UPDATE SET label = copied.tier";
+      for (String sql :
+          List.of(
+              "UPDATE copied SET label = tier",
+              "UPDATE copied SET label = checked::text -- comment",
+              "UPDATE copied SET label = label || coalesce(tier, 'hi')",
+              "UPDATE copied SET label = quote_literal(history[1])",
+              "UPDATE copied SET label = (history::text[])[1]",
+              "UPDATE copied SET label = to_json(copied)",
+              "UPDATE copied SET label = jsonb_build_array(ROW(history))",
+              "UPDATE copied SET tier = 'High'::varchar::tier",
+              "DELETE FROM copied WHERE tier::text <> 'Low'",
+              "INSERT INTO copied (label) VALUES (''), ('lo'::tier)",
+              "INSERT INTO copied (label) SELECT tier FROM copied",
+              "INSERT INTO copied VALUES (1)" + conflictClause,
+              "INSERT INTO copied SELECT 1" + conflictClause,
+              "CREATE TEMP TABLE defined (label text DEFAULT 'lo'::tier)",
+              "CREATE TEMP TABLE defined (tier tier CHECK (tier::text = 'Low'))",
+              "ALTER TABLE copied ADD note text DEFAULT 'lo'::tier::text",
+              "ALTER TABLE copied ADD CHECK (tier::text <> 'Low')",
+              "ALTER TABLE copied ALTER id TYPE numeric(9, 0), ALTER tier TYPE text",
+              "ALTER TABLE copied ALTER COLUMN label SET DATA TYPE text[] COLLATE \"C\" USING ARRAY[label, tier::text]")) {
+        expectCastError(sql, () -> statement.execute(sql));
+      }
+      update.setString(1, "lo");
+      expectCastError("varchar parameter", update::execute);
+      CopyManager copyManager = connection.unwrap(PGConnection.class).getCopyAPI();
+      String copy = "COPY copied (tier) FROM STDIN WHERE ";
+      expectCastError(
+          copy, () -> copyManager.copyIn(copy + "tier::text <> 'Low'", new StringReader("lo\n")));
+      assertions.assertAll();
+      assertThat(TestCluster.queryRows(connection, "TABLE copied"))
+          .containsExactly("1|lo|lo|{lo}|lo");
+
+      statement.execute(
+          """
+          UPDATE copied SET tier = 'hi', label = concat(tier, tier::varchar, history::text, id::text, to_json(id));
+          INSERT INTO copied SELECT 1 ON CONFLICT (id) DO UPDATE SET checked = 'hi'::text::tier;
+          ALTER TABLE copied ALTER history TYPE text, ALTER id TYPE int USING E'1'::int + id, ALTER tier SET DEFAULT 'lo', ADD CHECK (tier >= 'lo')
+          """);
+      assertThat(TestCluster.queryRows(connection, "TABLE copied"))
+          .containsExactly("2|hi|hi|{lo}|lolo{lo}11");
+      assertThat(copyManager.copyIn(copy + "tier > 'lo'", new StringReader("lo\nhi\n")))
+          .isEqualTo(1);
+      for (int number = 1; number <= 101; number++) {
+        insert.setObject(number, "lo", Types.OTHER);
+      }
+      assertThat(insert.executeUpdate()).isEqualTo(101);
+    }
+  }
+
+  private void expectCastError(String description, ThrowingCallable write) {
+    assertions
+        .assertThat(catchThrowable(write))
+        .as(description)
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            failure ->
+                assertThat(failure.getSQLState() + " " + failure.getMessage())
+                    .matches("0A000 .*user-defined cast of type .*tier.*"));
   }
 
   @Test
