@@ -1,4 +1,4 @@
-# K55: control traffic would exceed 5% of a congested link (open, unconfirmed)
+# K55: control traffic would exceed 5% of a congested link (open)
 
 **Found by** a computation from a run with 60 sources at 30,000 queries an hour.
 
@@ -8,4 +8,6 @@
 
 **Fix.** None was tried.
 
-**Test.** None. With two nodes and queries over 12 remote sources, the control bytes of that rate stayed under 5% of 10 Mbit/s in each direction, so a small cluster does not show it. Nor did a join of 40 partitions: 3.3 kB of control bytes a query, against a limit of 7.5 kB.
+**Test.** `OpenOverloadBugsTest.controlTrafficOverSixtySourcesFitsACongestedLink`, on two nodes. With its bursts that run had 60,000 queries an hour, so 5% of 10 Mbit/s allows 3.75 kB a query. A query of all 60 sources sends 4.3 to 5.9 kB.
+
+Without the bursts the limit is 7.5 kB, which no small cluster exceeded. A query of six sources sends 1.7 kB.

@@ -6,6 +6,9 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.base.Stopwatch;
 import io.crosswind.server.IntermittentFailure;
 import io.crosswind.server.http.ApiClient;
+import io.crosswind.server.local.PostgresInstallation;
+import io.crosswind.server.postgres.TestPostgres;
+import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +18,8 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -109,6 +114,55 @@ class OpenOverloadBugsTest {
         node.process().destroyForcibly();
       }
     }
+  }
+
+  @Test
+  @IntermittentFailure("the control messages of a query do not shrink on a slow link")
+  void controlTrafficOverSixtySourcesFitsACongestedLink() throws Exception {
+    int queryCount = 16;
+    // 30,000 queries an hour, and a burst of 1,000 every two minutes.
+    int intervalMillis = 3_600_000 / 60_000;
+    // 5% of 10 Mbit/s.
+    double maxByteCount = 0.05 * 10e6 / 8 * queryCount * intervalMillis / 1000;
+    try (TestCluster cluster = TestCluster.startUnshared(2);
+        var server =
+            new TestPostgres(
+                cluster.getDirectory().resolve("shards"),
+                PostgresInstallation.findBinaryDirectory(),
+                Map.of("max_connections", "600"));
+        var client = new ApiClient(cluster, 0, "root", "")) {
+      server.executeScript(
+          "postgres", "CREATE TABLE parcels AS SELECT generate_series(1, 20) AS id");
+      var sources = new StringBuilder("sources:\n");
+      var branches = new StringJoiner(" UNION ALL ");
+      for (int index = 0; index < 60; index++) {
+        sources.append(
+            "  - {name: s%d, region: r%d, max_connections: 4, url: 'postgresql://reader@127.0.0.1:%d/postgres'}\n"
+                .formatted(index, index % 2, server.getPort()));
+        branches.add("TABLE s%d.parcels".formatted(index));
+      }
+      for (int index = 0; index < 2; index++) {
+        cluster.updateConfig(index, text -> text.replace("sources:\n", sources));
+      }
+      String sql = "SELECT count(*) FROM (%s) p WHERE id > ".formatted(branches);
+      TestPostgres.waitUntil(() -> cluster.runQuery(0, sql + 0).equals("1200"));
+
+      double earlierByteCount = countControlBytes("n1");
+      List<ApiClient.Response> submissions = new ArrayList<>();
+      for (int index = 0; index < queryCount; index++) {
+        submissions.add(client.postSql(sql + index));
+        Thread.sleep(intervalMillis);
+      }
+      for (ApiClient.Response submission : submissions) {
+        client.waitForQuery(submission);
+      }
+
+      assertThat(countControlBytes("n1") - earlierByteCount).isBetween(1.0, maxByteCount);
+    }
+  }
+
+  private static double countControlBytes(String peer) {
+    return Metrics.counter("crosswind.link.sent.bytes", "peer", peer, "kind", "control").count();
   }
 
   private static NodeProcess restartOnOneCore(TestCluster cluster, int nodeIndex)
