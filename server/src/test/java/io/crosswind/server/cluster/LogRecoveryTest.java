@@ -256,9 +256,11 @@ class LogRecoveryTest {
     assertSaved("acknowledged", VOTERS);
   }
 
-  @Test
-  void keepsTheQueriesOfADowngradeThatOneVoterMissed() throws IOException {
-    upgradeAndRestoreTwoVoters();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheQueriesOfADowngradeThatOneVoterMissed(boolean missesFirstElection)
+      throws IOException {
+    upgradeAndRestoreTwoVoters(missesFirstElection);
     startNodes("n0", "n1");
     saveQuery("n0", "downgraded", "SELECT 1");
     stopNodes("n0", "n1");
@@ -275,17 +277,43 @@ class LogRecoveryTest {
 
   @Test
   void keepsTheUpgradedLogIfTwoVotersAreRestoredWithoutADowngrade() throws IOException {
-    upgradeAndRestoreTwoVoters();
+    upgradeAndRestoreTwoVoters(/* missesFirstElection= */ false);
     startNodes("n2", "n0", "n1");
     assertSaved("upgraded", VOTERS);
   }
 
+  @Test
+  void keepsTheUpgradedLogOfAVoterThatWasATermBehindAtTheUpgrade() throws IOException {
+    startCluster(3);
+    saveOnAllVoters("old");
+    stopNodes(VOTERS);
+    startNodes("n1", "n2");
+    saveQuery("n1", "later term", "SELECT 1");
+    stopNodes("n1", "n2");
+    for (String node : VOTERS) {
+      Files.delete(directory.resolve(node, "query-log", "log-id"));
+    }
+    createBackups("n1");
+    startNodes("n0", "n1");
+    saveQuery("n0", "upgraded", "SELECT 1");
+    stopNodes("n0", "n1");
+    restoreBackups("n1");
+
+    startNodes(VOTERS);
+    assertSaved("upgraded", VOTERS);
+  }
+
   /** Leaves stopped voters, of which only n2 has the upgraded log, with a higher term. */
-  private void upgradeAndRestoreTwoVoters() throws IOException {
+  private void upgradeAndRestoreTwoVoters(boolean missesFirstElection) throws IOException {
     startCluster(3);
     saveOnAllVoters("old");
     stopAndDeleteLogIds();
     createBackups("n0", "n1");
+    if (missesFirstElection) {
+      startNodes("n0", "n1");
+      saveQuery("n0", "without n2", "SELECT 1");
+      stopNodes("n0", "n1");
+    }
     for (String id : List.of("first", "second", "third", "upgraded")) {
       startNodes(VOTERS);
       saveOnAllVoters(id);

@@ -65,9 +65,7 @@ final class LogDirectory {
     return logId;
   }
 
-  /**
-   * Returns the term of this copy's last entry from before it had an ID, or 0 if that is unknown.
-   */
+  /** Returns the term of the log's last entry from before it had an ID, or 0 if that is unknown. */
   long getPreUpgradeTerm() {
     return preUpgradeTerm;
   }
@@ -149,6 +147,19 @@ final class LogDirectory {
       }
       writeFile(logIdFile, formatNumber(newLogId));
       logId = newLogId;
+    }
+  }
+
+  /** Stores the leader's value, because this copy may have been behind or empty at the upgrade. */
+  void raisePreUpgradeTerm(long term) throws IOException {
+    if (term <= preUpgradeTerm) {
+      return;
+    }
+    synchronized (this) {
+      if (term > preUpgradeTerm) {
+        writeFile(preUpgradeTermFile, formatNumber(term));
+        preUpgradeTerm = term;
+      }
     }
   }
 

@@ -55,7 +55,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private static final long NO_TERM = -1;
 
-  private record Append(long logId, byte[] proto) {}
+  private record Append(long logId, byte[] proto, long preUpgradeTerm) {}
 
   private record AppendReply(byte[] proto) {}
 
@@ -65,7 +65,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     START_ELECTION
   }
 
-  private record Call(long logId, Procedure procedure, byte[] proto)
+  private record Call(long logId, Procedure procedure, byte[] proto, long preUpgradeTerm)
       implements Exchange.UrgentRequest {}
 
   private final Exchange exchange;
@@ -137,7 +137,9 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   Transmission sendAppend(String follower, AppendEntriesRequestProto request) {
     byte[] proto = request.toBuilder().clearCommitInfos().build().toByteArray();
     return exchange.send(
-        follower, new Append(directory.getLogId(), proto), Exchange.Priority.REPLICATED);
+        follower,
+        new Append(directory.getLogId(), proto, directory.getPreUpgradeTerm()),
+        Exchange.Priority.REPLICATED);
   }
 
   @Override
@@ -215,7 +217,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private void receiveAppend(String leader, Append append) {
     try {
       AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(append.proto());
-      RaftServer follower = getFollowerServer(append.logId());
+      RaftServer follower = getFollowerServer(append.logId(), append.preUpgradeTerm());
       if (request.getLeaderTerm() > firstLeaderCommit.term()) {
         firstLeaderCommit =
             new LogPosition(append.logId(), request.getLeaderTerm(), request.getLeaderCommit());
@@ -269,10 +271,9 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
             case REQUEST_VOTE ->
                 answerVote(call.logId(), RequestVoteRequestProto.parseFrom(call.proto()));
             case INSTALL_SNAPSHOT ->
-                receiveSnapshotChunk(
-                    call.logId(), InstallSnapshotRequestProto.parseFrom(call.proto()));
+                receiveSnapshotChunk(call, InstallSnapshotRequestProto.parseFrom(call.proto()));
             case START_ELECTION ->
-                getFollowerServer(call.logId())
+                getFollowerServer(call.logId(), call.preUpgradeTerm())
                     .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.proto()));
           };
       return reply.toByteArray();
@@ -283,8 +284,8 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   }
 
   private synchronized InstallSnapshotReplyProto receiveSnapshotChunk(
-      long leaderLogId, InstallSnapshotRequestProto request) throws IOException {
-    RaftServer follower = getFollowerServer(leaderLogId);
+      Call call, InstallSnapshotRequestProto request) throws IOException {
+    RaftServer follower = getFollowerServer(call.logId(), call.preUpgradeTerm());
     if (request.getSnapshotChunk().getRequestIndex() == 0) {
       directory.deleteReceivedSnapshots();
     }
@@ -323,7 +324,9 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private CompletableFuture<byte[]> startCall(
       RaftRpcRequestProto header, Procedure procedure, MessageLite request, Duration timeout) {
-    Call call = new Call(directory.getLogId(), procedure, request.toByteArray());
+    Call call =
+        new Call(
+            directory.getLogId(), procedure, request.toByteArray(), directory.getPreUpgradeTerm());
     return exchange.call(header.getReplyId().toStringUtf8(), call, byte[].class, timeout);
   }
 
@@ -341,9 +344,10 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   }
 
   /** Throws if this node has another log, whose entries may have equal terms and indexes. */
-  private RaftServer getFollowerServer(long leaderLogId) throws IOException {
+  private RaftServer getFollowerServer(long leaderLogId, long preUpgradeTerm) throws IOException {
     RaftServer current = getServer();
     directory.joinLog(leaderLogId);
+    directory.raisePreUpgradeTerm(preUpgradeTerm);
     return current;
   }
 
