@@ -48,7 +48,7 @@ final class LagTracker {
           requestNanos - (long) (1e9 * primaryPosition.get().lagSeconds()),
           primaryPosition.get().position());
       publishedProof = null;
-      storedProof.ifPresent(_ -> proofStore.publishProof(key, null));
+      storedProof.ifPresent(_ -> proofStore.publishProof(key, null, 0));
     }
     ServerSession replica = replicaSupplier.get();
     LogPosition replicaPosition = replica.readLogPosition();
@@ -64,6 +64,8 @@ final class LagTracker {
       long startNanos = System.nanoTime();
       long ageMillis = replica.readClockMillis() - storedProof.get().clockMillis();
       if (ageMillis >= 0) {
+        // The replica's wall clock may have been set back.
+        ageMillis = Math.max(ageMillis, proofStore.measureAgeMillis(key));
         lag.restoreCheckpoint(
             new ReplicaLag.Checkpoint(
                 startNanos - ageMillis * 1_000_000, storedProof.get().position()));
@@ -140,6 +142,7 @@ final class LagTracker {
       long ageMillis = Math.ceilDiv(System.nanoTime() - checkpoint.requestNanos(), 1_000_000);
       publishedProof = new LagProofStore.Proof(checkpoint.position(), clockMillis - ageMillis);
     }
-    proofStore.publishProof(key, publishedProof);
+    proofStore.publishProof(
+        key, publishedProof, (System.nanoTime() - checkpoint.requestNanos()) / 1_000_000);
   }
 }
