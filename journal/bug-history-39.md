@@ -8,7 +8,7 @@
 
 **Fix.** It carries those of configured views too, each after its inputs. Two gaps followed (bug-operations-63.md).
 
-**Open.** A takeover still uses the current mapping of a logical table, so its rows are those of a query submitted just after the edit. No fix was attempted: nodes keep one catalog, and the old mapping's sources may be gone. `ViewRecoveryTest.takeoverReadsTheTableMappingOfTheSubmission` is expected to fail.
+For the mapping of a logical table, see bug-takeover-mapping.md.
 
 **Test.** `ViewRecoveryTest.takeoverReadsTheDefinitionOfTheSubmission`, which failed without the fix.
 

@@ -178,6 +178,20 @@ record FromTranslator(TreeTranslator translator, Scope scope) {
     return relation;
   }
 
+  /** The entry of an uncommitted table lists its columns, which the system catalog cannot see. */
+  private List<Attribute> listTableAttributes(TreeNode entry) {
+    if (!entry.hasField("rowtypes")) {
+      return translator.catalog.listAttributes(entry.getOid("relid")).stream()
+          .filter(attribute -> attribute.number() > 0)
+          .toList();
+    }
+    List<String> names = entry.getStrings("rowfields");
+    List<ValueType> types = translator.readTypes(entry, "rowtypes", "rowtypmods", "rowcollations");
+    return IntStream.range(0, names.size())
+        .mapToObj(index -> new Attribute(index + 1, names.get(index), types.get(index)))
+        .toList();
+  }
+
   /** The planner binds a scan to its partitions, because they can change after analysis. */
   private Relation translateLogicalRelation(TreeNode entry, TableName name) {
     Relation view = translator.schema.findViewDefinition(name);
@@ -194,10 +208,7 @@ record FromTranslator(TreeTranslator translator, Scope scope) {
       return sample == null ? rows : Relations.filter(rows, List.of(drawRow(sample)));
     }
     translator.tables.add(name);
-    List<Attribute> attributes =
-        translator.catalog.listAttributes(entry.getOid("relid")).stream()
-            .filter(attribute -> attribute.number() > 0)
-            .toList();
+    List<Attribute> attributes = listTableAttributes(entry);
     Template sample = translateSample(entry);
     boolean isComputed =
         sample != null && (Scalars.hasSubquery(sample) || !Scalars.listVariables(sample).isEmpty());

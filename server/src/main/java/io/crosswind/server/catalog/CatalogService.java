@@ -19,10 +19,13 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
+import io.crosswind.server.config.PinnedTable;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.config.SourceConfig;
 import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.RestoredCatalog;
 import io.crosswind.server.source.SourceGateway;
 import io.crosswind.server.source.SourceSchema;
 import java.nio.file.Path;
@@ -30,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +44,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +58,7 @@ public final class CatalogService implements AutoCloseable {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration ENUM_REFRESH_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_RECENT_CONFIG_COUNT = 1_000;
   private static final Duration IDLE_TICK = Duration.ofSeconds(1);
 
   private final Sleeper sleeper = new Sleeper();
@@ -72,11 +78,15 @@ public final class CatalogService implements AutoCloseable {
   private final AtomicBoolean isStale = new AtomicBoolean();
   private final CancellationToken shutdown = new CancellationToken();
 
+  /** The configuration of each recent catalog, by {@code schemaVersion}. */
+  private final Map<Long, ClusterConfig> recentConfigs = new LinkedHashMap<>();
+
   private volatile ClusterConfig config;
   private volatile Catalog catalog;
   private volatile boolean isLoaded;
 
   private @Nullable DatabaseLocale decidedLocale;
+  private CatalogInputs catalogInputs;
 
   /** The sources whose schema or error is part of {@link #catalog}. */
   private volatile Set<String> mergedSources;
@@ -130,7 +140,9 @@ public final class CatalogService implements AutoCloseable {
       store.loadState(source.name()).ifPresent(state -> states.put(source.name(), state));
     }
     decidedLocale = store.loadDecidedLocale().orElse(null);
-    catalog = CatalogMerger.mergeCatalog(config, states, decidedLocale);
+    catalogInputs = new CatalogInputs(config, Map.copyOf(states), decidedLocale);
+    catalog = catalogInputs.mergeCatalog();
+    recordConfig(catalog, config);
     mergedSources = listKnownSources(states);
     exchange.registerHandler(Announcement.class, this::receiveAnnouncement);
     exchange.registerCallHandler(StateRequest.class, (_, request) -> serveState(request));
@@ -201,11 +213,19 @@ public final class CatalogService implements AutoCloseable {
 
   /** Reads the source's schema, and returns once the listeners have a catalog that includes it. */
   public void refreshSource(String source) {
+    refreshSource(source, config);
+  }
+
+  /** Also has the source check the declarations of {@code declaringConfig}. */
+  private void refreshSource(String source, ClusterConfig declaringConfig) {
     SourceWatcher watcher = watchers.get(source);
     if (watcher != null) {
+      watcher.addDeclarations(createRequest(source, true, declaringConfig).declarations());
       watcher.refreshSchema();
     } else {
-      membership.findGateway(source).ifPresent(node -> fetchState(node, source, true));
+      membership
+          .findGateway(source)
+          .ifPresent(node -> fetchState(node, source, true, declaringConfig));
     }
     rebuildCatalog();
   }
@@ -273,6 +293,54 @@ public final class CatalogService implements AutoCloseable {
                     && state.schema() != null
                     && state.schema().types().stream().anyMatch(isMerged));
     refreshes.startRefreshes(Set.copyOf(matching.keySet()), ENUM_REFRESH_TIMEOUT).join();
+  }
+
+  /** Returns the configured tables of {@code query}, as its catalog maps them. */
+  public List<PinnedTable> pinTables(AnalyzedQuery query) {
+    if (query.tables().isEmpty()) {
+      return List.of();
+    }
+    ClusterConfig queryConfig;
+    synchronized (recentConfigs) {
+      queryConfig = recentConfigs.get(query.catalog().schemaVersion());
+    }
+    if (queryConfig == null) {
+      throw new QueryException(
+          QueryError.ofRefusal(
+              SqlState.CANNOT_CONNECT_NOW,
+              "the catalog changed %d times while the query was planned"
+                  .formatted(MAX_RECENT_CONFIG_COUNT),
+              IDLE_TICK.toMillis()));
+    }
+    return queryConfig.tables().stream()
+        .filter(table -> query.tables().contains(CatalogInputs.qualifyName(table)))
+        .map(table -> PinnedTable.create(table, queryConfig))
+        .toList();
+  }
+
+  /**
+   * Returns the catalog with the mappings of {@code pinnedTables}. It first refreshes the sources
+   * of those that have been edited, because a gateway drops the checks of a replaced mapping.
+   */
+  public RestoredCatalog restoreCatalog(List<PinnedTable> pinnedTables) {
+    CatalogInputs inputs;
+    Catalog base;
+    synchronized (this) {
+      inputs = catalogInputs;
+    }
+    List<TableConfig> editedTables = inputs.listEditedTables(pinnedTables);
+    new SourceRefreshes(source -> refreshSource(source, config.replaceTables(editedTables)))
+        .startRefreshes(
+            editedTables.stream()
+                .flatMap(table -> table.partitions().stream())
+                .map(TableConfig.Partition::source)
+                .collect(Collectors.toSet()))
+        .join();
+    synchronized (this) {
+      inputs = catalogInputs;
+      base = catalog;
+    }
+    return inputs.restoreCatalog(base, pinnedTables);
   }
 
   public void updateConfig(ClusterConfig newConfig) {
@@ -366,7 +434,9 @@ public final class CatalogService implements AutoCloseable {
   private synchronized void rebuildCatalog() {
     if (isStale.getAndSet(false)) {
       Map<String, SourceState> currentStates = Map.copyOf(states);
-      Catalog merged = CatalogMerger.mergeCatalog(config, currentStates, decidedLocale);
+      var inputs = new CatalogInputs(config, currentStates, decidedLocale);
+      Catalog merged = inputs.mergeCatalog();
+      recordConfig(merged, inputs.config());
       if (merged.pendingImports().localeSources().isEmpty()
           && !merged.locale().equals(decidedLocale)) {
         decidedLocale = merged.locale();
@@ -379,7 +449,18 @@ public final class CatalogService implements AutoCloseable {
         throw failure;
       }
       catalog = merged;
+      catalogInputs = inputs;
       mergedSources = listKnownSources(currentStates);
+    }
+  }
+
+  private void recordConfig(Catalog merged, ClusterConfig mergedConfig) {
+    synchronized (recentConfigs) {
+      recentConfigs.remove(merged.schemaVersion());
+      recentConfigs.put(merged.schemaVersion(), mergedConfig);
+      if (recentConfigs.size() > MAX_RECENT_CONFIG_COUNT) {
+        recentConfigs.remove(recentConfigs.keySet().iterator().next());
+      }
     }
   }
 
@@ -429,7 +510,11 @@ public final class CatalogService implements AutoCloseable {
             .filter(membership::isAlive)
             .map(node ->
                 exchange
-                    .call(node, createRequest(source, false), StateResponse.class, RECOVERY_TIMEOUT)
+                    .call(
+                        node,
+                        createRequest(source, false, config),
+                        StateResponse.class,
+                        RECOVERY_TIMEOUT)
                     .exceptionally(_ -> new StateResponse(null)))
             .toList();
     responses.forEach(
@@ -437,7 +522,8 @@ public final class CatalogService implements AutoCloseable {
     return collected;
   }
 
-  private StateRequest createRequest(String source, boolean isRefresh) {
+  private StateRequest createRequest(
+      String source, boolean isRefresh, ClusterConfig declaringConfig) {
     SourceState state = states.get(source);
     return new StateRequest(
         source,
@@ -446,7 +532,8 @@ public final class CatalogService implements AutoCloseable {
         state == null ? TableBindings.EMPTY : state.bindings(),
         state == null || state.schema() == null
             ? List.of()
-            : PartitionDeclaration.mapDeclarations(config, source, state.schema(), state.bindings())
+            : PartitionDeclaration.mapDeclarations(
+                    declaringConfig, source, state.schema(), state.bindings())
                 .keySet()
                 .stream()
                 .filter(declaration -> state.findCheck(declaration).isEmpty())
@@ -481,7 +568,7 @@ public final class CatalogService implements AutoCloseable {
               && version != getVersion(source)
               && !watchers.containsKey(source)
               && config.findSource(source).isPresent()) {
-            Thread.startVirtualThread(() -> fetchState(sender, source, false));
+            Thread.startVirtualThread(() -> fetchState(sender, source, false, config));
           }
         });
   }
@@ -498,7 +585,7 @@ public final class CatalogService implements AutoCloseable {
           && node.isPresent()
           && fetchingSources.add(name)) {
         Thread.startVirtualThread(() -> {
-          fetchState(node.get(), name, false);
+          fetchState(node.get(), name, false, config);
           fetchingSources.remove(name);
         });
       }
@@ -506,7 +593,8 @@ public final class CatalogService implements AutoCloseable {
   }
 
   /** Fetches of one source run in turn, so that an older state never replaces a newer one. */
-  private void fetchState(String node, String source, boolean isRefresh) {
+  private void fetchState(
+      String node, String source, boolean isRefresh, ClusterConfig declaringConfig) {
     long requestNanos = System.nanoTime();
     FetchLock lock = fetchLocks.computeIfAbsent(source, _ -> new FetchLock(requestNanos));
     synchronized (lock) {
@@ -519,7 +607,10 @@ public final class CatalogService implements AutoCloseable {
             shutdown
                 .await(
                     exchange.call(
-                        node, createRequest(source, isRefresh), StateResponse.class, CALL_TIMEOUT))
+                        node,
+                        createRequest(source, isRefresh, declaringConfig),
+                        StateResponse.class,
+                        CALL_TIMEOUT))
                 .state();
         if (state != null) {
           storeState(node, source, state);

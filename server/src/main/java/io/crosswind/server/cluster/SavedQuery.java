@@ -2,6 +2,7 @@ package io.crosswind.server.cluster;
 
 import io.crosswind.planner.request.PlannerOptions;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.config.PinnedTable;
 import io.crosswind.server.query.ClientQuery;
 import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryReport;
@@ -56,7 +57,7 @@ public record SavedQuery(
   }
 
   /** Adds the rest of what another node needs to build the same request. */
-  public SavedQuery withOrigin(ClientQuery origin) {
+  public SavedQuery withOrigin(ClientQuery origin, List<PinnedTable> pinnedTables) {
     return new SavedQuery(
         report,
         settings,
@@ -67,7 +68,7 @@ public record SavedQuery(
         timeoutMillis,
         inlineResult,
         origin.options().isPlanForced() ? origin.options() : null,
-        origin.context());
+        origin.context().withPinnedTables(pinnedTables));
   }
 
   SavedQuery withReport(QueryReport newReport, List<String> newResultNodes) {

@@ -1,6 +1,8 @@
 package io.crosswind.server.config;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The configuration file, which is the same on every node. */
@@ -23,6 +25,22 @@ public record ClusterConfig(
 
   public Optional<SourceConfig> findSource(String name) {
     return sources.stream().filter(source -> source.name().equals(name)).findFirst();
+  }
+
+  /** Returns a copy in which {@code replacements} replace or extend {@code tables}, by name. */
+  public ClusterConfig replaceTables(List<TableConfig> replacements) {
+    Map<String, TableConfig> tablesByName = new LinkedHashMap<>();
+    tables.forEach(table -> tablesByName.put(table.name(), table));
+    replacements.forEach(table -> tablesByName.put(table.name(), table));
+    return new ClusterConfig(
+        nodes,
+        sources,
+        List.copyOf(tablesByName.values()),
+        views,
+        planner,
+        limits,
+        postgres,
+        security);
   }
 
   /** Returns every primary and replica. */

@@ -27,6 +27,7 @@ import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.NamedRelation;
 import io.crosswind.server.query.QueryContext;
+import io.crosswind.server.query.RestoredCatalog;
 import io.crosswind.server.query.ViewDefinition;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -211,9 +212,37 @@ public final class LocalDatabase implements AutoCloseable {
       SessionSettings settings,
       String user,
       QueryContext context) {
+    return analyzeQuery(sql, parameterTypeOids, settings, user, context, null);
+  }
+
+  /**
+   * Also replaces the tables of {@code restored}. Throws 57P03 unless it is based on the installed
+   * catalog.
+   */
+  public AnalyzedQuery analyzeQuery(
+      String sql,
+      List<Integer> parameterTypeOids,
+      SessionSettings settings,
+      String user,
+      QueryContext context,
+      @Nullable RestoredCatalog restored) {
     AnalyzedQuery query =
         readSchema(current -> {
+          if (restored != null
+              && restored.baseVersion() != current.schema.catalog().schemaVersion()) {
+            throw new QueryException(
+                QueryError.of(
+                        SqlState.CANNOT_CONNECT_NOW, "the catalog changed during the analysis")
+                    .withKind(QueryError.Kind.PERMANENT));
+          }
           try {
+            if (restored != null && !restored.restoredTables().isEmpty()) {
+              return current.server.analysisPool.useConnection(
+                  new CancellationToken(),
+                  connection ->
+                      beginOverlay(current, connection, context, restored)
+                          .analyzeQuery(sql, parameterTypeOids, settings, context));
+            }
             return context.temporaryTables().isEmpty()
                     && SchemaOverlay.listChangedViews(current.schema, context).isEmpty()
                 ? current.analyses.analyzeQuery(sql, parameterTypeOids, settings, current.schema)
@@ -277,10 +306,26 @@ public final class LocalDatabase implements AutoCloseable {
         connection, () -> createOverlay(current, connection, context));
   }
 
+  private SchemaOverlay beginOverlay(
+      Instance current,
+      PostgresConnection connection,
+      QueryContext context,
+      RestoredCatalog restored) {
+    LogicalSchema schema =
+        current.schema.withCatalog(LocalProfiles.applyProfile(restored.catalog(), current.profile));
+    return current.server.beginWithLocks(
+        connection,
+        () -> {
+          var overlay = new SchemaOverlay(current.analyzer, createViewEditor(connection), schema);
+          overlay.applyViews(context, restored.restoredTables());
+          return overlay;
+        });
+  }
+
   private SchemaOverlay createOverlay(
       Instance current, PostgresConnection connection, QueryContext context) {
     var overlay = new SchemaOverlay(current.analyzer, createViewEditor(connection), current.schema);
-    overlay.applyViews(context);
+    overlay.applyViews(context, List.of());
     return overlay;
   }
 

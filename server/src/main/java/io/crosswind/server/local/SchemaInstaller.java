@@ -280,6 +280,12 @@ final class SchemaInstaller {
   }
 
   private static String defineTable(LogicalTable table) {
+    String statement = formatCreateStatement(table);
+    return statement
+        + formatComments(table, statement.startsWith("CREATE VIEW ") ? "VIEW" : "TABLE");
+  }
+
+  static String formatCreateStatement(LogicalTable table) {
     if (table.columns().stream().map(Column::name).anyMatch(SYSTEM_COLUMN_NAMES::contains)) {
       return defineEmptyView(table);
     }
@@ -299,7 +305,7 @@ final class SchemaInstaller {
       elements.add(
           key.stream().map(SqlText::quoteIdentifier).collect(joining(", ", "PRIMARY KEY (", ")")));
     }
-    return elements + formatComments(table, "TABLE");
+    return elements.toString();
   }
 
   private static String defineEmptyView(LogicalTable table) {
@@ -316,7 +322,7 @@ final class SchemaInstaller {
                   formatCollation(column),
                   SqlText.quoteIdentifier(column.name())));
     }
-    return targets + formatComments(table, "VIEW");
+    return targets.toString();
   }
 
   private static String formatCollation(Column column) {

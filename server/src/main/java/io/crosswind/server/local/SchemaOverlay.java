@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
@@ -39,6 +40,10 @@ final class SchemaOverlay {
   private static final String DEADLOCK_DETECTED = "40P01";
   private static final int MAX_DEADLOCK_RETRY_COUNT = 10;
 
+  private static final SessionSettings DEFINITION_SETTINGS =
+      new SessionSettings(
+          "UTC", "ISO, MDY", "postgres", 1, "hex", LocalSettings.DEFINITION_SEARCH_PATH);
+
   private static final String TEMPORARY_SCHEMA = "pg_temp";
   private static final long RECORD_OID = 2249;
   private static final long RECORD_ARRAY_OID = 2287;
@@ -46,7 +51,7 @@ final class SchemaOverlay {
       "SELECT typrelid, oid, typarray FROM pg_type WHERE oid = (SELECT reltype FROM pg_class WHERE oid = to_regclass($1))";
 
   private static final String FIELDS_SQL =
-      "SELECT attname, atttypid, attcollation FROM pg_attribute JOIN pg_type t ON attrelid = typrelid"
+      "SELECT attname, atttypid, attcollation, atttypmod FROM pg_attribute JOIN pg_type t ON attrelid = typrelid"
           + " WHERE t.oid = $1 AND attnum > 0 ORDER BY attnum";
 
   private static final String BASE_ARRAY_SQL =
@@ -69,6 +74,9 @@ final class SchemaOverlay {
   private final Map<Long, Long> replacementTypeOids = new HashMap<>();
 
   private final Map<Long, String> rowTypeFields = new HashMap<>();
+
+  private final Map<Long, String> restoredTableFields = new HashMap<>();
+  private int hiddenTableCount;
 
   private record CreatedView(ViewDefinition definition, String adaptedSql) {}
 
@@ -114,9 +122,13 @@ final class SchemaOverlay {
     }
   }
 
-  /** Drops the changed views with their dependents, and creates those that remain defined. */
-  void applyViews(QueryContext context) {
+  /**
+   * Drops the changed views and {@code restoredTables} with their dependents, and creates those
+   * that remain defined.
+   */
+  void applyViews(QueryContext context, List<TableName> restoredTables) {
     Set<TableName> changedNames = listChangedViews(schema, context);
+    changedNames.addAll(restoredTables);
     Map<TableName, ViewDefinition> definitions = new HashMap<>();
     schema
         .views()
@@ -136,6 +148,8 @@ final class SchemaOverlay {
                   .collect(Collectors.joining(", ", "DROP VIEW IF EXISTS ", " CASCADE"))));
     }
     schema.relationNames().values().removeAll(droppedNames);
+    restoredTables.forEach(definitions::remove);
+    restoredTables.forEach(this::replaceTable);
     context.droppedViews().forEach(name -> definitions.remove(ViewEditor.qualifyName(name)));
     for (ViewDefinition view : context.views()) {
       if (changedNames.contains(ViewEditor.qualifyName(view.name()))) {
@@ -220,7 +234,30 @@ final class SchemaOverlay {
         .orElse(type);
   }
 
-  /** Frees the name of a view that the configuration has since given to a table. */
+  private void replaceTable(TableName name) {
+    hideTable(name);
+    editor.executeDdl(
+        DEFINITION_SETTINGS,
+        List.of(
+            SchemaInstaller.formatCreateStatement(
+                Objects.requireNonNull(schema.catalog().tables().get(name)))));
+    long typeOid =
+        editor.queryCatalog(OIDS_SQL, SqlText.quoteTableName(name)).getFirst().getLong(1);
+    restoredTableFields.put(
+        registerRelation(name), describeRowType(typeOid, /* hasModifiers= */ true));
+  }
+
+  /** Adds the columns of each restored table to its range table entries. */
+  private QueryTree describeRestoredTables(QueryTree tree) {
+    String text = tree.nodeText();
+    for (Map.Entry<Long, String> table : restoredTableFields.entrySet()) {
+      String field = " :relid " + table.getKey() + " ";
+      text = text.replace(field, table.getValue() + field);
+    }
+    return new QueryTree(text, tree.clockLiterals());
+  }
+
+  /** Frees a name that the configuration has since given to another table. */
   private void hideTable(TableName name) {
     editor.executeDdl(
         editor.defaultSettings(),
@@ -229,7 +266,7 @@ final class SchemaOverlay {
                 .formatted(
                     SqlText.quoteTableName(name),
                     editor.connection().getProcessId(),
-                    schema.relationNames().size())));
+                    hiddenTableCount++)));
     schema.relationNames().values().remove(name);
   }
 
@@ -330,14 +367,17 @@ final class SchemaOverlay {
         sql,
         statement.parameterTypeOids(),
         statement.fields().stream().map(this::replaceRowType).toList(),
-        (isInsert ? statement.tree().removeImplicitArrayModifiers() : statement.tree())
+        describeRestoredTables(
+                isInsert ? statement.tree().removeImplicitArrayModifiers() : statement.tree())
             .replaceTypes(
                 replacementTypeOids,
-                oid -> rowTypeFields.computeIfAbsent(oid, this::describeRowType)));
+                oid ->
+                    rowTypeFields.computeIfAbsent(
+                        oid, _ -> describeRowType(oid, /* hasModifiers= */ false))));
   }
 
   /** Returns the fields of a tree node that tell the translator what {@code record} cannot. */
-  private String describeRowType(long typeOid) {
+  private String describeRowType(long typeOid, boolean hasModifiers) {
     var names = new StringJoiner(" ", " :rowfields (", ")");
     var types = new StringJoiner(" ", " :rowtypes (o ", ")");
     var modifiers = new StringJoiner(" ", " :rowtypmods (i ", ")");
@@ -345,7 +385,7 @@ final class SchemaOverlay {
     for (CommandResult.Row column : editor.queryCatalog(FIELDS_SQL, Long.toString(typeOid))) {
       names.add('"' + column.getString(0).replaceAll("[\\s(){}\\\\]", "\\\\$0") + '"');
       types.add(replacementTypeOids.getOrDefault(column.getLong(1), column.getLong(1)).toString());
-      modifiers.add("-1");
+      modifiers.add(hasModifiers ? column.getString(3) : "-1");
       collations.add(column.getString(2));
     }
     return names.toString() + types + modifiers + collations;
@@ -363,16 +403,13 @@ final class SchemaOverlay {
             Map.of(),
             Map.of(),
             new InexactConstructs(Map.of(), Set.of()));
-    var settings =
-        new SessionSettings(
-            "UTC", "ISO, MDY", "postgres", 1, "hex", LocalSettings.DEFINITION_SEARCH_PATH);
     AnalyzedQuery rows =
         analyzer.translateStatement(
             analyzer.parseStatement(
                 editor.connection(),
                 QueryContext.TableDefinition.formatSelect(table.types()),
                 List.of(),
-                settings,
+                DEFINITION_SETTINGS,
                 emptySchema,
                 /* isInsert= */ false),
             emptySchema);

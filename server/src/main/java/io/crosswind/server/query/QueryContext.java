@@ -1,5 +1,6 @@
 package io.crosswind.server.query;
 
+import io.crosswind.server.config.PinnedTable;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -18,6 +19,7 @@ import java.util.StringJoiner;
  * @param isTableInput whether a temporary table stores the rows, so that their text must parse back
  * @param includesText whether {@code binaryColumns} are instead the hex digits of that format, a
  *     space and their text
+ * @param pinnedTables the configured tables that a query which has been taken over must read
  */
 public record QueryContext(
     List<ViewDefinition> views,
@@ -27,9 +29,32 @@ public record QueryContext(
     Map<String, String> parameters,
     List<Integer> binaryColumns,
     boolean isTableInput,
-    boolean includesText) {
+    boolean includesText,
+    List<PinnedTable> pinnedTables) {
   public static final QueryContext EMPTY =
       new QueryContext(List.of(), List.of(), List.of(), false, Map.of(), List.of(), false, false);
+
+  /** Creates a context without {@code pinnedTables}. */
+  public QueryContext(
+      List<ViewDefinition> views,
+      List<String> droppedViews,
+      List<TableDefinition> temporaryTables,
+      boolean isInsert,
+      Map<String, String> parameters,
+      List<Integer> binaryColumns,
+      boolean isTableInput,
+      boolean includesText) {
+    this(
+        views,
+        droppedViews,
+        temporaryTables,
+        isInsert,
+        parameters,
+        binaryColumns,
+        isTableInput,
+        includesText,
+        List.of());
+  }
 
   /**
    * A temporary table. Each of {@code types} includes its COLLATE clause. {@code enumLabels} has,
@@ -69,13 +94,35 @@ public record QueryContext(
         newParameters,
         binaryColumns,
         isTableInput,
-        includesText);
+        includesText,
+        pinnedTables);
+  }
+
+  public QueryContext withPinnedTables(List<PinnedTable> tables) {
+    return new QueryContext(
+        views,
+        droppedViews,
+        temporaryTables,
+        isInsert,
+        parameters,
+        binaryColumns,
+        isTableInput,
+        includesText,
+        tables);
   }
 
   public QueryContext withOutputFormat(
       List<Integer> indexes, boolean isForTable, boolean needsText) {
     return new QueryContext(
-        views, droppedViews, temporaryTables, isInsert, parameters, indexes, isForTable, needsText);
+        views,
+        droppedViews,
+        temporaryTables,
+        isInsert,
+        parameters,
+        indexes,
+        isForTable,
+        needsText,
+        pinnedTables);
   }
 
   /** Counts the text of {@code views} and {@code parameters}. */

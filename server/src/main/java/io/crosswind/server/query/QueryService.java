@@ -3,6 +3,7 @@ package io.crosswind.server.query;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.UserType;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.PinnedTable;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -64,6 +65,9 @@ public interface QueryService {
 
   /** Blocks. Reads the schemas of the reachable sources that may define one of {@code enums}. */
   void refreshEnums(Set<UserType> enums);
+
+  /** Blocks. Returns this node's catalog with the mappings of {@code pinnedTables}. */
+  RestoredCatalog restoreCatalog(List<PinnedTable> pinnedTables);
 
   /** Blocks. Asks the source's gateways, and waits for the successor of one that has failed. */
   boolean isSourceReachable(String source);

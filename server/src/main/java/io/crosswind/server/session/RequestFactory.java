@@ -13,6 +13,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.FairExecutor;
 import io.crosswind.server.concurrent.FairSemaphore;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.PinnedTable;
 import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.local.TreeSizeLimit;
@@ -22,6 +23,7 @@ import io.crosswind.server.query.ClientQuery;
 import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.QueryService;
+import io.crosswind.server.query.RestoredCatalog;
 import io.crosswind.server.query.ViewDefinition;
 import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.security.Client;
@@ -207,6 +209,9 @@ final class RequestFactory {
   /** A query that has passed admission is not refused under overload. */
   private AnalyzedQuery analyzeAgain(
       ClientQuery origin, String sql, List<Integer> parameterTypeOids) {
+    List<PinnedTable> pinnedTables = origin.context().pinnedTables();
+    RestoredCatalog restored =
+        pinnedTables.isEmpty() ? null : queryService.restoreCatalog(pinnedTables);
     return runAnalysis(
         origin.user(),
         ADMITTED_QUERY_QUEUE_MILLIS,
@@ -214,7 +219,12 @@ final class RequestFactory {
         new CancellationToken(),
         () ->
             database.analyzeQuery(
-                sql, parameterTypeOids, origin.settings(), origin.user(), origin.context()));
+                sql,
+                parameterTypeOids,
+                origin.settings(),
+                origin.user(),
+                origin.context(),
+                restored));
   }
 
   /**

@@ -2,6 +2,7 @@ package io.crosswind.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.crosswind.server.http.ApiClient;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
@@ -17,10 +18,10 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks saved views while nodes stop and start. */
 class ViewRecoveryTest {
@@ -39,7 +40,6 @@ class ViewRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a node has one catalog", withExceptions = AssertionError.class)
   void takeoverReadsTheTableMappingOfTheSubmission() throws Exception {
     checkTakeoverOfRedefinedRelation(Relation.TABLE);
   }
@@ -84,6 +84,80 @@ class ViewRecoveryTest {
       assertThat(survivor.getPath(survivor.waitForQuery(submission) + "/results").body())
           .contains("[[\"10\"]]");
     }
+  }
+
+  @Test
+  void takeoverRestoresEditedAndRemovedTables() throws Exception {
+    String oldTables =
+        """
+        - {name: computed, source: sales, table: items, columns: {n: n + 1, label: "n || 'x'"}}
+        - {name: removed, source: sales, table: items}
+        - {name: replaced, source: sales, table: items}
+        - {name: moved, source: crm, table: customers}
+        - name: divided
+          partition_column: n
+          partitions: [{source: sales, table: items, values: [1]}]
+        """;
+    String newTables =
+        """
+        - {name: computed, source: sales, table: replacement}
+        - {name: divided, source: sales, table: replacement}
+        - {name: moved, source: sales, table: replacement}
+        """;
+    String view = "- {name: doubled, sql: SELECT 2 * n AS n FROM computed}\n";
+    Map<String, String> expectedValues =
+        Map.of(
+            "SELECT concat(n, label) FROM computed", "21x",
+            "SELECT computed::text FROM computed", "(2,1x)",
+            "SELECT to_json(computed) ->> 'label' FROM computed", "1x",
+            "TABLE doubled", "4",
+            "SELECT n FROM removed JOIN divided USING (n) JOIN replaced USING (n)", "1",
+            "SELECT count(*) FROM divided JOIN computed ON computed.n > divided.n", "1");
+    try (TestCluster cluster = TestCluster.startUnshared(3);
+        var coordinator = new ApiClient(cluster, 2, "root", "");
+        var survivor = new ApiClient(cluster, 0, "root", "");
+        PostgresConnection gate = cluster.getSource().openConnection("sales")) {
+      createGatedView(gate);
+      gate.executeScript(
+          "CREATE TABLE items (n int PRIMARY KEY CHECK (n = 1)); INSERT INTO items VALUES (1)");
+      for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+        cluster.updateConfig(nodeIndex, text -> addRelations(text, oldTables, view));
+      }
+      TestPostgres.waitUntil(() -> coordinator.getPath("/v1/tables").body().contains("doubled"));
+      String gatedSql = "SELECT (%s) FROM sales.gated WHERE n = 10";
+      Map<String, ApiClient.Response> submissions =
+          Maps.toMap(expectedValues.keySet(), sql -> coordinator.postSql(gatedSql.formatted(sql)));
+      ApiClient.Response movedSubmission =
+          coordinator.postSql(gatedSql.formatted("SELECT count(*) FROM moved"));
+
+      for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
+        cluster.updateConfig(
+            nodeIndex,
+            text ->
+                addRelations(text, newTables, view + "- {name: replaced, sql: SELECT 20 AS n}")
+                    .replaceFirst("127.0.0.1(:\\d+/crm)", "localhost$1"));
+      }
+      TestPostgres.waitUntil(
+          () -> describeOutcome(cluster, "EXPLAIN TABLE doubled").contains("replacement"));
+      cluster.stopNode(2);
+      gate.executeScript("SELECT pg_advisory_unlock(42)");
+
+      for (var submission : submissions.entrySet()) {
+        assertThat(
+                survivor.getPath(survivor.waitForQuery(submission.getValue()) + "/results").body())
+            .as(submission.getKey())
+            .contains("[[\"%s\"]]".formatted(expectedValues.get(submission.getKey())));
+      }
+      assertThat(survivor.getPath(survivor.waitForQuery(movedSubmission)).body())
+          .contains("40001", "was reconfigured");
+      assertThat(describeOutcome(cluster, "TABLE doubled")).isEqualTo("[40]");
+    }
+  }
+
+  private static String addRelations(String configText, String tables, String views) {
+    return configText
+        .replace("\ntables:\n", "\ntables:\n" + tables.indent(2))
+        .replace("\nviews:\n", "\nviews:\n" + views.indent(2));
   }
 
   @Test

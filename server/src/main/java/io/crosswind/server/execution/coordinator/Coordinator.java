@@ -11,6 +11,7 @@ import io.crosswind.server.admission.LinkBacklogReporter;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.cluster.SavedQuery;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.PinnedTable;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.ClientQuery;
 import io.crosswind.server.query.QueryReport;
@@ -18,6 +19,7 @@ import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.QueryService;
 import io.crosswind.server.query.QueryState;
 import io.crosswind.server.query.RequestBuilder;
+import io.crosswind.server.query.RestoredCatalog;
 import io.crosswind.server.query.ResultPage;
 import io.crosswind.server.query.RunningQuery;
 import java.time.Duration;
@@ -200,6 +202,11 @@ public final class Coordinator implements QueryService, AutoCloseable {
   }
 
   @Override
+  public RestoredCatalog restoreCatalog(List<PinnedTable> pinnedTables) {
+    return services.catalogService().restoreCatalog(pinnedTables);
+  }
+
+  @Override
   public boolean isSourceReachable(String source) {
     return services.catalogService().getSourceProbe().isReachable(source);
   }
@@ -244,6 +251,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
       CancellationToken cancellation) {
     Instant now = Instant.ofEpochMilli(System.currentTimeMillis());
     PlannedQuery query;
+    List<PinnedTable> pinnedTables;
     Reservation reservation;
     try {
       findUnavailabilityReason()
@@ -261,6 +269,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
                       request.user(),
                       () -> PlannedQuery.planQuery(request, now, services, cancellation)));
       checkEstimate(query, isStored);
+      pinnedTables = isStored ? services.catalogService().pinTables(request.query()) : List.of();
       reservation = services.admission().admitQuery(request.user(), query.plan(), isStored);
     } catch (QueryException failure) {
       throw countRefusal(failure);
@@ -306,7 +315,9 @@ public final class Coordinator implements QueryService, AutoCloseable {
             request.timeoutMillis());
     long saveStartNanos = System.nanoTime();
     CompletableFuture<SavedQuery> save =
-        services.queryLog().saveQuery(isStored ? saved.withOrigin(request.origin()) : saved);
+        services
+            .queryLog()
+            .saveQuery(isStored ? saved.withOrigin(request.origin(), pinnedTables) : saved);
     var _ =
         save.thenRun(
             () -> services.telemetry().recordCommit((System.nanoTime() - saveStartNanos) / 1e9));

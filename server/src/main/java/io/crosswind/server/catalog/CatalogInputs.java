@@ -1,0 +1,77 @@
+package io.crosswind.server.catalog;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.DatabaseLocale;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.PinnedTable;
+import io.crosswind.server.config.TableConfig;
+import io.crosswind.server.query.RestoredCatalog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What one catalog was merged from. */
+record CatalogInputs(
+    ClusterConfig config, Map<String, SourceState> states, @Nullable DatabaseLocale decidedLocale) {
+
+  static TableName qualifyName(TableConfig table) {
+    return new TableName("public", table.name());
+  }
+
+  Catalog mergeCatalog() {
+    return CatalogMerger.mergeCatalog(config, states, decidedLocale);
+  }
+
+  /**
+   * Returns those of {@code pinnedTables} that {@code config} maps differently or lacks. Throws if
+   * the name of one of their sources has changed its meaning too.
+   */
+  List<TableConfig> listEditedTables(List<PinnedTable> pinnedTables) {
+    List<TableConfig> editedTables = new ArrayList<>();
+    for (PinnedTable pinned : pinnedTables) {
+      if (!config.tables().contains(pinned.table())) {
+        if (!pinned.equals(PinnedTable.create(pinned.table(), config))) {
+          throw createFailure(pinned.table(), "one of its sources was removed or has another url");
+        }
+        editedTables.add(pinned.table());
+      }
+    }
+    return editedTables;
+  }
+
+  /** Returns {@code base}, which is the catalog of these inputs, with {@code pinnedTables}. */
+  RestoredCatalog restoreCatalog(Catalog base, List<PinnedTable> pinnedTables) {
+    List<TableConfig> editedTables = listEditedTables(pinnedTables);
+    Catalog restored =
+        editedTables.isEmpty()
+            ? base
+            : CatalogMerger.mergeCatalog(config.replaceTables(editedTables), states, decidedLocale);
+    for (TableConfig table : editedTables) {
+      QueryError error = restored.unavailableTables().get(qualifyName(table));
+      if (error != null) {
+        throw new QueryException(error);
+      }
+      if (!restored.userTypes().equals(base.userTypes())) {
+        throw createFailure(table, "a type now has its name");
+      }
+    }
+    return new RestoredCatalog(
+        base.schemaVersion(),
+        restored,
+        editedTables.stream().map(CatalogInputs::qualifyName).toList());
+  }
+
+  private static QueryException createFailure(TableConfig table, String cause) {
+    return new QueryException(
+        QueryError.of(
+                SqlState.SERIALIZATION_FAILURE,
+                "table \"%s\" was reconfigured after the query's submission, and %s; submit the query again"
+                    .formatted(table.name(), cause))
+            .withKind(QueryError.Kind.PERMANENT));
+  }
+}
