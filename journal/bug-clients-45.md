@@ -10,10 +10,19 @@
 compared definition, so sources that differ in it keep one type. During `INSERT ... VALUES`, `UPDATE` and `COPY`, a column of a `NOT NULL` domain has
 that constraint, unless the write finds a stored NULL there.
 
-What remains: a CHECK constraint that only the source can evaluate is skipped by those writes and for a parameter of the domain's type. Such a parameter, and a column that
-`INSERT ... SELECT` omits, may also be NULL. Refusing all these writes would fail programs that store valid values.
+A node's domain also lacks the CHECK constraints that are `NOT VALID` or not strict, such as `VALUE IS NOT NULL AND VALUE > 0`, and writes skipped them.
+Those built from immutable built-in functions are now imported apart, if all of the domain's sources have them. `DomainWriteCheck` counts the violating
+values before and after those writes and `ALTER TABLE`, also in arrays and fields, and fails with 23514 if there are more. A table constraint would
+have refused an `UPDATE` of another column beside a stored violation.
+
+What remains: a constraint with a source's own function or type, or a function that is not immutable, is skipped by those writes. A node lacks that
+function and the tables that it may read. Sending each value to the source would break the promise that sources see a temporary table only in the
+statements that join it, and refusing the write would fail programs that store valid values, so neither was built. A parameter of the domain's type, a
+column that `INSERT ... SELECT` omits, and that statement's `ON CONFLICT` skip NOT NULL and both kinds of constraint.
 
 **Test.** `ImportedTypesTest.temporaryTableUsesTheDefaultsOfDomains` and `temporaryTableRefusesNullForANotNullDomain`, which failed without the fix.
-`temporaryTableRefusesAValueThatAFunctionOfTheSourceRejects` shows what remains.
+So did `TemporaryTableTypesTest.temporaryTableChecksNewValuesAgainstNonStrictAndUnvalidatedConstraints`.
+`ImportedTypesTest.temporaryTableRefusesAValueThatAFunctionOfTheSourceRejects` shows what remains.
 
-**Cost.** An insert that needs a default such as `now()` fails, where it stored NULL. Cached schemas have version 4; version 3 is still read.
+**Cost.** An insert that needs a default such as `now()` fails, where it stored NULL. Cached schemas have version 5; versions 3 and 4 are still read.
+A write takes one more round trip to the private PostgreSQL, and two scans of its rows for each such constraint. Not measured.

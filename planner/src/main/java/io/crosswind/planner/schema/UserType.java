@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param defaults a domain's distinct defaults at its sources, each an SQL literal or {@link
  *     #COMPUTED_DEFAULT}
  * @param isNotNull whether it is a domain with NOT NULL, which {@code definition} lacks
+ * @param writeConstraints those of a domain that {@code definition} lacks, that all its sources
+ *     have, and that a node can evaluate for new values
  */
 public record UserType(
     String name,
@@ -39,7 +41,8 @@ public record UserType(
     Map<String, String> labelsById,
     List<Member> members,
     Set<String> defaults,
-    boolean isNotNull) {
+    boolean isNotNull,
+    List<Constraint> writeConstraints) {
 
   /** Stands for a default that is not a constant. */
   public static final String COMPUTED_DEFAULT = "DEFAULT";
@@ -49,6 +52,37 @@ public record UserType(
 
   /** A cast to {@code otherType} if {@code isOutput}, and otherwise from it. */
   public record Cast(String otherType, boolean isOutput) {}
+
+  /** A CHECK constraint of a domain. {@code expression} refers to {@code VALUE}. */
+  public record Constraint(String name, String expression, boolean dependsOnLocale) {}
+
+  /** Creates a type without write constraints. */
+  public UserType(
+      String name,
+      String definition,
+      Map<String, String> sourceNames,
+      List<String> labels,
+      @Nullable String extension,
+      boolean hasOmittedConstraint,
+      Set<Cast> casts,
+      Map<String, String> labelsById,
+      List<Member> members,
+      Set<String> defaults,
+      boolean isNotNull) {
+    this(
+        name,
+        definition,
+        sourceNames,
+        labels,
+        extension,
+        hasOmittedConstraint,
+        casts,
+        labelsById,
+        members,
+        defaults,
+        isNotNull,
+        List.of());
+  }
 
   /** Creates a type without label IDs, members or defaults. */
   public UserType(
@@ -70,7 +104,8 @@ public record UserType(
         Map.of(),
         List.of(),
         Set.of(),
-        false);
+        false,
+        List.of());
   }
 
   /** Creates a type that is replaced, never altered, when its definition changes. */

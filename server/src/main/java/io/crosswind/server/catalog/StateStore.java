@@ -27,7 +27,10 @@ final class StateStore {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   /** Holds the format version. */
-  private static final String FILE_SUFFIX = ".v4.json";
+  private static final String FILE_SUFFIX = ".v5.json";
+
+  /** Version 4 lacks the write constraints of domains. It is deleted like version 3. */
+  private static final String VERSION_4_SUFFIX = ".v4.json";
 
   /** Version 3 lacks the defaults of domains. Such a file is deleted once it has a successor. */
   private static final String VERSION_3_SUFFIX = ".v3.json";
@@ -58,6 +61,7 @@ final class StateStore {
     Optional<SourceState> cached =
         readFile(directory.resolve(source + FILE_SUFFIX), SourceState.class);
     return cached
+        .or(() -> readFile(directory.resolve(source + VERSION_4_SUFFIX), SourceState.class))
         .or(() -> readFile(directory.resolve(source + VERSION_3_SUFFIX), SourceState.class))
         .or(() ->
             readFile(bindingsDirectory.resolve(source + BINDINGS_SUFFIX), TableBindings.class)
@@ -129,6 +133,7 @@ final class StateStore {
         savedBindings.put(source, state.bindings());
       }
       writeFile(directory, source + FILE_SUFFIX, state);
+      Files.deleteIfExists(directory.resolve(source + VERSION_4_SUFFIX));
       Files.deleteIfExists(directory.resolve(source + VERSION_3_SUFFIX));
     } catch (IOException failure) {
       LOGGER.warn("cannot cache the schema of source {}: {}", source, failure.toString());

@@ -278,7 +278,8 @@ final class TypeMerger {
                         mapLabelsById(type),
                         listMembers(type, memberTypes),
                         new TreeSet<>(),
-                        type.isNotNull()));
+                        type.isNotNull(),
+                        new ArrayList<>(type.writeConstraints())));
         if (merged.definition().equals(definition)
             && merged.hasOmittedConstraint() == type.hasOmittedConstraint()
             && !logicalNames.containsValue(name)) {
@@ -291,6 +292,9 @@ final class TypeMerger {
           if (type.kind() == SourceSchema.TypeKind.DOMAIN) {
             domainBases.put(name, memberTypes.getFirst().name());
             merged.defaults().add(Objects.requireNonNullElse(type.defaultSql(), "NULL"));
+            List<String> expressions =
+                type.writeConstraints().stream().map(UserType.Constraint::expression).toList();
+            merged.writeConstraints().removeIf(each -> !expressions.contains(each.expression()));
           } else if (type.kind() == SourceSchema.TypeKind.RANGE) {
             multirangeNames.put(name, parts.getLast());
           }

@@ -126,7 +126,12 @@ record TableEditor(
         cancellation,
         pipeline -> {
           AttributeBindings.checkAttributes(pipeline, table.schema().definition());
-          List<String> commandTags = executeClientCommands(commands, executions, pipeline);
+          pipeline.executePipeline(commands);
+          DomainWriteCheck domainCheck = effect == Effect.ADDS_QUERY_ROWS ? null : new DomainWriteCheck(pipeline, catalog, table);
+          List<String> commandTags = executeClientCommands(executions, pipeline);
+          if (domainCheck != null) {
+            domainCheck.checkTable(table);
+          }
           TemporaryTable changed =
               readTable(
                   table.schema().addEnumLabels(pipeline, catalog),
@@ -164,12 +169,16 @@ record TableEditor(
             cancellation,
             pipeline -> {
               AttributeBindings.checkAttributes(pipeline, table.schema().definition());
-              executeClientCommands(commands, List.of(Command.of(sql)), pipeline);
-              return readTable(
+              pipeline.executePipeline(commands);
+              var domainCheck = new DomainWriteCheck(pipeline, catalog, table);
+              executeClientCommands(List.of(Command.of(sql)), pipeline);
+              TemporaryTable result = readTable(
                   TemporaryTableSchema.readSchema(newName, pipeline, catalog),
                   table.onCommit(),
                   pipeline,
                   catalog);
+              domainCheck.checkTable(result);
+              return result;
             });
     checkRestorable(changed);
     checkExpressionCasts(table, UtilityExpressions.listColumnConversions(sql));
@@ -264,15 +273,14 @@ record TableEditor(
 
   /** Returns the tags of {@code executions}. Deferred constraints are checked at their end. */
   private static List<String> executeClientCommands(
-      List<Command> setup, List<Command> executions, PipelineExecutor pipeline) {
-    List<Command> commands = new ArrayList<>(setup);
-    commands.addAll(executions);
+      List<Command> executions, PipelineExecutor pipeline) {
+    List<Command> commands = new ArrayList<>(executions);
     commands.add(Command.of("SET CONSTRAINTS ALL IMMEDIATE"));
 
     commands.add(createDefinitionSettings());
     return pipeline
         .executePipeline(commands)
-        .subList(setup.size(), setup.size() + executions.size())
+        .subList(0, executions.size())
         .stream()
         .map(CommandResult::tag)
         .toList();

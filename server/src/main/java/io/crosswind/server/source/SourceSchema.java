@@ -70,6 +70,7 @@ public record SourceSchema(
    * @param labelIds for each of {@code labels}, an ID that RENAME VALUE does not change
    * @param defaultSql see {@link UserType#defaults}; null if it has no default
    * @param isNotNull whether it is a domain with NOT NULL
+   * @param writeConstraints see {@link UserType#writeConstraints}
    */
   public record Type(
       String name,
@@ -85,16 +86,18 @@ public record SourceSchema(
       List<UserType.Cast> casts,
       List<String> labelIds,
       @Nullable String defaultSql,
-      boolean isNotNull) {
-    /** A stored type may lack the last five components. */
+      boolean isNotNull,
+      List<UserType.Constraint> writeConstraints) {
+    /** A stored type may lack the last six components. */
     public Type {
       localeConstraints = Objects.requireNonNullElse(localeConstraints, List.of());
       casts = Objects.requireNonNullElse(casts, List.of());
       labelIds = Objects.requireNonNullElse(labelIds, List.of());
+      writeConstraints = Objects.requireNonNullElse(writeConstraints, List.of());
     }
 
     private Type omitLocaleConstraints() {
-      return localeConstraints.isEmpty()
+      return localeConstraints.isEmpty() && writeConstraints.isEmpty()
           ? this
           : new Type(
               name,
@@ -110,7 +113,8 @@ public record SourceSchema(
               casts,
               labelIds,
               defaultSql,
-              isNotNull);
+              isNotNull,
+              writeConstraints.stream().filter(each -> !each.dependsOnLocale()).toList());
     }
   }
 

@@ -249,25 +249,31 @@ final class SchemaQueries {
    * The constraints of the domain {@code t}. A node checks them again whenever it loads values,
    * including the NULLs of an outer join, so it gets only those that are validated, immutable, free
    * of user-defined objects and strict. Version 15 prints the field of EXTRACT without quotes. The
-   * functions 67, 157, 1048 and 1053 test strings for equality, which needs no locale.
+   * functions 67, 157, 1048 and 1053 test strings for equality, which needs no locale. Those that
+   * are only not validated or not strict become {@link UserType#writeConstraints}.
    */
   private static final String DOMAIN_CHECKS =
       """
       SELECT array_agg(clause ORDER BY conname) FILTER (WHERE is_portable) AS clauses,
         array_agg(clause ORDER BY conname) FILTER (WHERE is_portable AND needs_locale) AS locale_clauses,
-        bool_or(NOT is_portable) AS has_omitted
+        bool_or(NOT is_portable) AS has_omitted,
+        json_agg(json_build_object('name', conname, 'expression', expression, 'dependsOnLocale', needs_locale)
+          ORDER BY conname) FILTER (WHERE is_evaluable AND NOT is_portable) AS write_constraints
       FROM (
         SELECT conname, format('CONSTRAINT %I %s', conname, pg_get_constraintdef(k.oid)) AS clause,
-          conbin::text ~ ' :(op)?funcid (?!(67|157|1048|1053) )[^{]* :inputcollid [1-9]' AS needs_locale,
-          convalidated AND pg_get_constraintdef(k.oid) !~ 'EXTRACT[(]'
-          AND conbin::text !~ '[{](NULLTEST|BOOLEANTEST|DISTINCTEXPR|CASEEXPR|COALESCEEXPR|MINMAXEXPR|COERCEVIAIO|SQLVALUEFUNCTION) '
-          AND NOT EXISTS (SELECT FROM pg_depend
-            WHERE classid = 'pg_constraint'::regclass AND objid = k.oid AND refobjid <> t.oid)
-          AND NOT EXISTS (SELECT FROM pg_proc WHERE (provolatile <> 'i' OR NOT proisstrict)
-            AND oid = ANY (ARRAY(SELECT match[1]::oid
-              FROM regexp_matches(conbin::text, ' :(?:op)?funcid ([0-9]+)', 'g') AS match)))
-          AS is_portable
-        FROM pg_constraint k WHERE contypid = t.oid AND contype = 'c') AS constraints\
+          pg_get_expr(conbin, 0) AS expression,
+          conbin::text ~ '( :(op)?funcid (?!(67|157|1048|1053) )|[{]MINMAXEXPR )[^{]* :inputcollid [1-9]' AS needs_locale,
+          is_evaluable, is_evaluable AND convalidated AND is_strict
+          AND conbin::text !~ '[{](NULLTEST|BOOLEANTEST|DISTINCTEXPR|CASEEXPR|COALESCEEXPR|MINMAXEXPR) ' AS is_portable
+        FROM pg_constraint k, LATERAL (
+          SELECT bool_and(proisstrict) IS NOT FALSE AS is_strict,
+            bool_and(provolatile = 'i') IS NOT FALSE AND pg_get_constraintdef(k.oid) !~ 'EXTRACT[(]'
+            AND conbin::text !~ '[{](COERCEVIAIO|SQLVALUEFUNCTION) '
+            AND NOT EXISTS (SELECT FROM pg_depend
+              WHERE classid = 'pg_constraint'::regclass AND objid = k.oid AND refobjid <> t.oid) AS is_evaluable
+          FROM pg_proc WHERE oid = ANY (ARRAY(SELECT match[1]::oid
+            FROM regexp_matches(conbin::text, ' :(?:op)?funcid ([0-9]+)', 'g') AS match))) AS functions
+        WHERE contypid = t.oid AND contype = 'c') AS constraints\
       """;
 
   /**
@@ -317,6 +323,7 @@ final class SchemaQueries {
           WHERE a.id = t.oid ORDER BY a.attnum),
         'constraints', coalesce(checks.clauses, '{}'),
         'localeConstraints', coalesce(checks.locale_clauses, '{}'),
+        'writeConstraints', checks.write_constraints,
         'casts', ARRAY(
           SELECT json_build_object('otherType', format_type(other.oid, NULL), 'isOutput', castsource = t.oid)
           FROM pg_cast JOIN pg_type other ON other.oid IN (castsource, casttarget)
