@@ -27,11 +27,14 @@ import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryRequest;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -62,6 +65,9 @@ public final class LocalEvaluator {
   private static final int RECORD_HEADER_BYTE_COUNT = 12;
 
   private static final int BINARY_PART_BYTE_COUNT = 8 << 20;
+
+  private static final String EPOCH_MICROSECONDS_SQL =
+      "SELECT pg_catalog.numeric_mul(EXTRACT(epoch FROM pg_catalog.now()), 1e6)::pg_catalog.int8";
 
   private record Assignment(String name, String value, SessionSettings settings) {}
 
@@ -96,6 +102,14 @@ public final class LocalEvaluator {
               checkResultSize(spool.getByteCount(), MAX_RESULT_BYTE_COUNT);
               spool.append(batch);
             });
+    var queryTime = new AtomicReference<Instant>();
+    if (request.origin().context().isTableInput()) {
+      command.withCommandBeforeExecution(
+          Command.of(EPOCH_MICROSECONDS_SQL)
+              .withResultListener(result ->
+                  queryTime.set(
+                      Instant.EPOCH.plus(result.getFirstRow().getLong(0), ChronoUnit.MICROS))));
+    }
     Map<String, String> parameters = LocalSettings.toParameters(request.settings());
     QueryContext context = readsCatalog ? request.origin().context() : QueryContext.EMPTY;
     Thread.startVirtualThread(() -> {
@@ -114,14 +128,15 @@ public final class LocalEvaluator {
       }
     });
     return new RowStream(
-        spool.openReader(cancellation),
-        cancellation,
-        () -> {
-          if (!spool.isFinished()) {
-            cancellation.cancel(Session.CANCELLED_BY_USER);
-          }
-          spool.close();
-        });
+            spool.openReader(cancellation),
+            cancellation,
+            () -> {
+              if (!spool.isFinished()) {
+                cancellation.cancel(Session.CANCELLED_BY_USER);
+              }
+              spool.close();
+            })
+        .withQueryTime(queryTime::get);
   }
 
   /** Runs a small query that reads no source, and returns each column as an array literal. */

@@ -23,6 +23,7 @@ import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.security.Client;
 import io.crosswind.server.security.User;
 import io.crosswind.server.telemetry.ClusterStatus;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -271,7 +272,8 @@ public final class QueryDispatcher {
               "%s actual_ms=%d plan_switches=%d"
                   .formatted(estimate, report.actualMs(), report.switches().size()));
         };
-    return new RowStream(running, cancellation, running::close, endListener);
+    return new RowStream(running, cancellation, running::close, endListener)
+        .withQueryTime(() -> Instant.ofEpochMilli(running.getReport().submittedEpochMs()));
   }
 
   List<String> explainQuery(

@@ -5,6 +5,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.QueryClock;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.ValueType;
@@ -19,6 +20,7 @@ import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.query.QueryContext;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -113,8 +115,20 @@ record TableEditor(
 
   /** Runs {@code executions}, which change only the rows of {@code table}. */
   Outcome changeRows(TemporaryTable table, Effect effect, List<Command> executions) {
+    return changeRows(table, effect, executions, UnaryOperator.identity());
+  }
+
+  private Outcome changeRows(
+      TemporaryTable table,
+      Effect effect,
+      List<Command> executions,
+      UnaryOperator<String> clockBinder) {
     boolean keepsRows = effect != Effect.CHANGES_ROWS && !table.schema().hasUniqueKey();
-    List<Command> commands = loadTable(keepsRows ? table.withRows(ConstantRows.EMPTY) : table);
+    List<Command> commands =
+        loadTable(
+            keepsRows ? table.withRows(ConstantRows.EMPTY) : table,
+            TableEditor::formatUnvalidatedConstraint,
+            clockBinder);
     Catalog catalog = evaluator.getCatalog();
     if (effect != Effect.ADDS_QUERY_ROWS) {
       commands.addAll(listDomainChecks(table, catalog));
@@ -127,7 +141,10 @@ record TableEditor(
         pipeline -> {
           AttributeBindings.checkAttributes(pipeline, table.schema().definition());
           pipeline.executePipeline(commands);
-          DomainWriteCheck domainCheck = effect == Effect.ADDS_QUERY_ROWS ? null : new DomainWriteCheck(pipeline, catalog, table);
+          DomainWriteCheck domainCheck =
+              effect == Effect.ADDS_QUERY_ROWS
+                  ? null
+                  : new DomainWriteCheck(pipeline, catalog, table);
           List<String> commandTags = executeClientCommands(executions, pipeline);
           if (domainCheck != null) {
             domainCheck.checkTable(table);
@@ -142,6 +159,15 @@ record TableEditor(
               keepsRows ? changed.withRows(table.rows().append(changed.rows())) : changed,
               commandTags);
         });
+  }
+
+  /** Runs {@code insert} with {@code queryTime} as the clock of the defaults and constraints. */
+  Outcome insertQueryRows(TemporaryTable table, Command insert, Instant queryTime) {
+    return changeRows(
+        table,
+        Effect.ADDS_QUERY_ROWS,
+        List.of(insert),
+        sql -> QueryClock.bindDefinition(sql, queryTime));
   }
 
   /**
@@ -159,7 +185,8 @@ record TableEditor(
     List<Command> commands = new ArrayList<>(List.of(createDefinitionSettings()));
 
     otherTables.listDefinitions().forEach(definition -> commands.add(Command.of(definition)));
-    commands.addAll(loadTable(table, TableEditor::formatValidatedConstraint));
+    commands.addAll(
+        loadTable(table, TableEditor::formatValidatedConstraint, UnaryOperator.identity()));
     Catalog catalog = evaluator.getCatalog();
     TemporaryTable changed =
         evaluator.runAndRollBack(
@@ -172,11 +199,12 @@ record TableEditor(
               pipeline.executePipeline(commands);
               var domainCheck = new DomainWriteCheck(pipeline, catalog, table);
               executeClientCommands(List.of(Command.of(sql)), pipeline);
-              TemporaryTable result = readTable(
-                  TemporaryTableSchema.readSchema(newName, pipeline, catalog),
-                  table.onCommit(),
-                  pipeline,
-                  catalog);
+              TemporaryTable result =
+                  readTable(
+                      TemporaryTableSchema.readSchema(newName, pipeline, catalog),
+                      table.onCommit(),
+                      pipeline,
+                      catalog);
               domainCheck.checkTable(result);
               return result;
             });
@@ -278,10 +306,7 @@ record TableEditor(
     commands.add(Command.of("SET CONSTRAINTS ALL IMMEDIATE"));
 
     commands.add(createDefinitionSettings());
-    return pipeline
-        .executePipeline(commands)
-        .subList(0, executions.size())
-        .stream()
+    return pipeline.executePipeline(commands).subList(0, executions.size()).stream()
         .map(CommandResult::tag)
         .toList();
   }
@@ -294,16 +319,23 @@ record TableEditor(
                 .formatted(SqlText.quoteLiteral(sql)));
   }
 
+  private static String formatUnvalidatedConstraint(String sql) {
+    return sql + " NOT VALID";
+  }
+
   private List<Command> loadTable(TemporaryTable table) {
-    return loadTable(table, sql -> sql + " NOT VALID");
+    return loadTable(table, TableEditor::formatUnvalidatedConstraint, UnaryOperator.identity());
   }
 
   /** Returns the commands that restore {@code table}, and then apply the session's settings. */
-  private List<Command> loadTable(TemporaryTable table, UnaryOperator<String> checkFormatter) {
+  private List<Command> loadTable(
+      TemporaryTable table,
+      UnaryOperator<String> checkFormatter,
+      UnaryOperator<String> clockBinder) {
     TemporaryTableSchema schema = table.schema();
     EnumLabelBindings.checkLabels(schema.definition(), evaluator.getCatalog());
     List<Command> commands = new ArrayList<>(List.of(createDefinitionSettings()));
-    schema.creationStatements().forEach(sql -> commands.add(Command.of(sql)));
+    schema.creationStatements().forEach(sql -> commands.add(Command.of(clockBinder.apply(sql))));
     if (table.rows().byteCount() > 0) {
       var targets = new StringJoiner(", ", "(", ")").setEmptyValue("");
       var values = new StringJoiner(", ");
@@ -322,8 +354,8 @@ record TableEditor(
               ") AS stored"));
     }
     // A stored row need not pass its CHECK constraints at another time or under other settings.
-    schema
-        .constraintStatements()
+    schema.constraintStatements().stream()
+        .map(clockBinder)
         .forEach(sql ->
             commands.add(
                 Command.of(

@@ -15,9 +15,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
@@ -215,12 +217,14 @@ final class TableWriter {
         collector.accept(batch);
         memory.addBytes(batch.getByteCount());
       });
-      return insertRows(
-          table,
-          Effect.ADDS_QUERY_ROWS,
-          TableEditor.createInsert(prefix, types, collector.toRows(types.size()), conflictClause),
-          List.of(),
-          memory);
+      Instant now = Objects.requireNonNull(portal.rows).getQueryTime();
+      Command insert =
+          TableEditor.createInsert(
+              prefix,
+              types,
+              collector.toRows(types.size()),
+              WriteParser.bindClock(conflictClause, now));
+      return storeInsert(editor.get().insertQueryRows(table, insert, now), memory);
     } catch (QueryException failure) {
       throw new QueryException(failure.getError().withoutPosition(), failure);
     }
@@ -274,9 +278,17 @@ final class TableWriter {
       Command command =
           Command.of(copy.text().sql())
               .withCopyInput(writer -> writer.writeBytes(data, start, data.length - start));
-      List<String> conditions = UtilityExpressions.listCopyConditions(copy.text().sql());
       return relocateErrors(
-          copy.text(), () -> insertRows(table, Effect.ADDS_ROWS, command, conditions, memory));
+          copy.text(),
+          () -> {
+            TableEditor.Outcome outcome =
+                editor.get().changeRows(table, Effect.ADDS_ROWS, List.of(command));
+            editor
+                .get()
+                .checkExpressionCasts(
+                    table, UtilityExpressions.listCopyConditions(copy.text().sql()));
+            return storeInsert(outcome, memory);
+          });
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -318,14 +330,7 @@ final class TableWriter {
   }
 
   /** Closes {@code inputMemory} before the table is charged, so that no row counts twice. */
-  private String insertRows(
-      TemporaryTable table,
-      Effect effect,
-      Command insert,
-      List<String> copyConditions,
-      MemoryAccount inputMemory) {
-    TableEditor.Outcome outcome = editor.get().changeRows(table, effect, List.of(insert));
-    editor.get().checkExpressionCasts(table, copyConditions);
+  private String storeInsert(TableEditor.Outcome outcome, MemoryAccount inputMemory) {
     inputMemory.close();
     storeTable(transaction.getTables(), outcome.table());
     return outcome.commandTags().getFirst();

@@ -5,12 +5,14 @@ import com.google.common.collect.Sets;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.QueryClock;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.session.Statement.CommitAction;
 import io.crosswind.server.session.Statement.RelationName;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -32,6 +34,11 @@ final class WriteParser {
    */
   private static final Set<String> QUERY_KEYWORDS =
       Sets.union(Set.of("select", "table"), USER_KEYWORDS);
+
+  private static final Set<String> CLOCK_FUNCTIONS =
+      Set.of("now", "transaction_timestamp", "statement_timestamp");
+  private static final Set<String> CLOCK_KEYWORDS =
+      Set.of("current_date", "current_time", "current_timestamp", "localtime", "localtimestamp");
 
   /** The parameters that have the session's values while {@link TableEditor} runs a statement. */
   private static final Set<String> APPLIED_PARAMETERS =
@@ -82,6 +89,40 @@ final class WriteParser {
             token.end(),
             "(%s::pg_catalog.name)".formatted(SqlText.quoteLiteral(userName)));
       }
+    }
+    return bound.toString();
+  }
+
+  /** Returns {@code sql} with {@code now} in place of each call that reads the clock. */
+  static String bindClock(String sql, Instant now) {
+    List<SqlToken> allTokens = SqlLexer.tokenizeSql(sql);
+    var bound = new StringBuilder(sql);
+    for (int index = allTokens.size() - 1; index > 1; index--) {
+      List<SqlToken> rest = allTokens.subList(index, allTokens.size());
+      String name = rest.getFirst().value();
+      boolean isQualified = allTokens.get(index - 1).matches(".");
+      int tokenCount;
+      String call;
+      if (CLOCK_FUNCTIONS.contains(name)
+          && startsWith(rest, name, "(", ")")
+          && (!isQualified || allTokens.get(index - 2).matches("pg_catalog"))) {
+        tokenCount = 3;
+        call = name + "()";
+      } else if (!isQualified && CLOCK_KEYWORDS.stream().anyMatch(rest.getFirst()::matches)) {
+        boolean hasPrecision =
+            rest.size() > 3
+                && rest.get(1).matches("(")
+                && rest.get(2).kind() == SqlToken.Kind.NUMBER
+                && rest.get(3).matches(")");
+        tokenCount = hasPrecision ? 4 : 1;
+        call = Ascii.toUpperCase(name) + (hasPrecision ? "(" + rest.get(2).value() + ")" : "");
+      } else {
+        continue;
+      }
+      bound.replace(
+          allTokens.get(isQualified ? index - 2 : index).start(),
+          rest.get(tokenCount - 1).end(),
+          QueryClock.bindDefinition(call, now));
     }
     return bound.toString();
   }

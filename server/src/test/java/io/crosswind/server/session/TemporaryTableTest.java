@@ -55,6 +55,14 @@ class TemporaryTableTest {
         SELECT count(*) FROM customers
         """,
         """
+        SET TimeZone = 'Asia/Tokyo'
+        CREATE TEMP TABLE t (id int PRIMARY KEY, a timestamptz CHECK (a >= now()), b timestamptz DEFAULT now(), c timestamp DEFAULT localtimestamp, now text DEFAULT 'now()')
+        INSERT INTO t (id, a) SELECT id, now() FROM customers WHERE id < 3
+        INSERT INTO t (id, a) SELECT 3, now()
+        INSERT INTO t (id, a) SELECT id, now() FROM customers WHERE id = 2 ON CONFLICT (id) DO UPDATE SET a = excluded.a, b = pg_catalog.NOW (), c = localtimestamp (6), now = t.now || 'current_date'
+        SELECT id, a = b, a = c, now FROM t ORDER BY id
+        """,
+        """
         SET search_path = pg_temp, public
         CREATE TABLE t (d date, i interval, f float8, s text COLLATE "C")
         BEGIN
