@@ -277,10 +277,11 @@ final class QueryGenerator {
       keys.add(expressions.generateLeaf(own, expressions.pickKind(own)));
     }
     // Before version 18, PostgreSQL's own answer for other keys in grouping sets varies by plan,
-    // and it may not sort by a key that WHERE equates with a constant.
+    // and it may not sort by a key that a condition equates with a constant or another key.
     boolean hasPlainKeys = keys.stream().allMatch(key -> key.toString().matches("a\\d+\\.\\w+"));
+    boolean mayOmitSortKey = isOrdered && !rows.toString().matches("FROM t\\d+ a\\d+");
     String grouping =
-        groupsByKey || isOrdered || !hasPlainKeys || choices.drawChance(72)
+        groupsByKey || mayOmitSortKey || !hasPlainKeys || choices.drawChance(72)
             ? "{}"
             : choices.pickText("ROLLUP ({})", "CUBE ({})", "GROUPING SETS ({}, ())");
     int integerIndex = kinds.lastIndexOf(ValueKind.INT);
