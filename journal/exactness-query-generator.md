@@ -67,5 +67,23 @@ About 55% of the queries returned rows.
 For the same CPU time, one plan each for many queries covers more query shapes than five plans each
 for few, so the long runs drew one variant per query.
 
-Not covered: tables have at most about 50 rows, so the generator reaches neither spills nor inputs
-that are copied into tables; and it uses no bound parameters.
+Not covered by those runs: tables had at most about 50 rows, so the generator reached neither spills nor inputs
+that are copied into tables; and it used no bound parameters.
+
+## New seeds on 4bafe0d3
+The target was no difference in 20,000 new executions. **It was missed by one timeout.** None of 23,626 executions returned other rows, and there was no other unexpected error.
+Each seed ran once, with all five plans for each query, on five cores that builds and tests shared:
+`bin/crosswind-testbed differential --seed S --generator G --versions V --layout L --queries N`.
+
+| Seed | Generator | Versions | Layout | Queries | Compared | Executions | Differences |
+|---|---|---|---|---|---|---|---|
+| 9000 | preconditions | same | regional | 500 | 493 | 2,465 | 0 |
+| 9001 | special_values | mixed | regional | 500 | 500 | 2,500 | 0 |
+| 9002 | general | mixed | regional | 400 | 391 | 1,955 | 0 |
+| 9003 | preconditions | mixed | single_node | 1,000 | 982 | 4,910 | 0 |
+| 9004 | special_values | same | single_node | 600 | 571 | 2,855 | 0 |
+| 9005 | general | same | single_node | 1,000 | 989 | 4,941 | 1 timeout: bug-exactness-40.md |
+| 9006 | special_values | mixed | single_node | 800 | 800 | 4,000 | 0 |
+
+The 74 other queries were skipped because the reference failed (63), took over 250 ms (8) or returned over 30,000 rows (3).
+An independent test of the same commit found exactness-30 to exactness-34, which none of these runs showed.
