@@ -29,6 +29,9 @@ class StageErrorTest {
           """
           CREATE TABLE searches AS
             SELECT id, CASE WHEN id = 1 THEN 'a' ELSE 'a b' END AS query FROM generate_series(1, 30) id;
+          CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+          CREATE TABLE items AS SELECT id, 65 * (id = 1)::int AS code, 1::positive AS quantity,
+            CASE WHEN id = 1 THEN 'english' ELSE 'none' END AS language FROM generate_series(1, 30) id;
           CREATE TABLE clicks AS SELECT 1 AS id FROM generate_series(1, 5000)
           """);
       try (var node = new TestNode(directory.resolve("node"), server, List.of("a"), "")) {
@@ -37,6 +40,18 @@ class StageErrorTest {
                 node.query(
                     "SELECT count(*) FROM a.searches JOIN a.clicks USING (id) WHERE numnode(query::tsquery) = 1"))
             .isEqualTo("5000");
+        assertThat(
+                List.of(
+                    "chr(code) = 'A'",
+                    "code::positive = 65",
+                    "length(to_tsvector(language::regconfig, 'cats')) = 1",
+                    "length(to_tsvector(replace(language, 'o', ' ')::regconfig, 'cats')) = 1"))
+            .allSatisfy(condition ->
+                assertThat(
+                        node.query(
+                            "SELECT count(*) FROM a.items JOIN a.clicks USING (id) WHERE "
+                                + condition))
+                    .isEqualTo("5000"));
       }
     }
   }

@@ -20,6 +20,19 @@ final class DataErrorRetry {
   /** Cardinality violations and data exceptions. */
   private static final List<String> ERROR_CLASSES = List.of("21", "22");
 
+  /** The other errors that a row's value can cause. */
+  private static final Set<String> VALUE_ERROR_STATES =
+      Set.of(
+          SqlState.FEATURE_NOT_SUPPORTED, // a unit of date_trunc
+          SqlState.SYNTAX_ERROR, // a cast to tsquery
+          SqlState.CHECK_VIOLATION, // a cast to a domain
+          SqlState.UNDEFINED_OBJECT, // a cast to regconfig
+          "42602", // a cast of an invalid name to regconfig
+          SqlState.PROGRAM_LIMIT_EXCEEDED); // chr, repeat
+
+  /** The size of the result is the same under every plan. */
+  private static final String RESULT_LIMIT_KEY = "limits.max_result_mb";
+
   private static final String ALL_REWRITES = "all";
   private static final Set<String> EARLY_EVALUATIONS =
       Set.of(Normalizer.FALLIBLE_PUSHDOWN, Rewrite.PARTIAL_AGGREGATION.getOptionName());
@@ -34,11 +47,11 @@ final class DataErrorRetry {
 
   /** Returns whether {@code error} is a data error of a plan that had rewrites. */
   static boolean isApplicable(QueryError error, QueryRequest request) {
-    // An invalid unit of date_trunc is "not supported", and an invalid tsquery a syntax error.
     boolean isUnsupportedValue =
         error.kind() == QueryError.Kind.PERMANENT
-            && List.of(SqlState.FEATURE_NOT_SUPPORTED, SqlState.SYNTAX_ERROR)
-                .contains(error.sqlState());
+            && error.cause() == null
+            && VALUE_ERROR_STATES.contains(error.sqlState())
+            && !error.message().contains(RESULT_LIMIT_KEY);
     return (isUnsupportedValue || ERROR_CLASSES.stream().anyMatch(error.sqlState()::startsWith))
         && !request.options().disabledRewrites().contains(ALL_REWRITES);
   }
