@@ -7,11 +7,19 @@ import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Call;
 import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Template;
+import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.Volatility;
+import io.crosswind.planner.schema.ValueType;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
@@ -20,26 +28,48 @@ import java.util.regex.Pattern;
  * cast from text, which would otherwise read the transaction time of its stage.
  */
 final class ClockWords {
-  private static final Pattern WORD =
-      Pattern.compile("(?i)\\s*\\b(now|today|tomorrow|yesterday)\\b\\s*");
+  private static final Pattern WORD = Pattern.compile("(?i)\\b(now|today|tomorrow|yesterday)\\b");
+
+  /** A name with a period is that of a user's type. */
   private static final Pattern DATE_TYPE =
-      Pattern.compile("date.*|timestamp.*|ts(tz)?(multi)?range.*");
+      Pattern.compile("(date|timestamp|ts(tz)?(multi)?range)[^.]*");
+
   private static final Pattern TIME_TYPE = Pattern.compile("time[ (].*");
+
+  private static final Map<String, Integer> DAY_OFFSETS =
+      Map.of("yesterday", -1, "today", 0, "tomorrow", 1);
+  private static final Routine ADD_DAYS =
+      new Routine(
+          Routine.Syntax.OPERATOR,
+          "+",
+          "date_pli",
+          List.of("date", "integer"),
+          Volatility.IMMUTABLE,
+          true);
 
   /** No source evaluates a routine of this name. */
   private static final Routine NODE_ONLY =
       new Routine(
           Routine.Syntax.FUNCTION, "pg_clock_words", "", List.of(), Volatility.STABLE, false);
 
+  /** The variables whose values may derive from a constant that contains a {@link #WORD}. */
+  private final Set<Variable> wordVariables = new HashSet<>();
+
+  private final Map<Integer, List<Variable>> columnsByTableId = new HashMap<>();
+
   private ClockWords() {}
 
-  /**
-   * Rewrites each cast whose operand has a constant with such a word, and all casts if any constant
-   * is one, because it may reach them as a column.
-   */
+  /** Rewrites each cast whose operand may derive from a constant with such a word. */
   static Relation rewriteCasts(Relation query, Supplier<Constant> clock) {
-    boolean rewritesAll =
-        Relations.containsScalar(query, node -> isMatchingText(node, WORD.asMatchPredicate()));
+    if (!Relations.containsScalar(query, ClockWords::isWordConstant)) {
+      return query;
+    }
+    var words = new ClockWords();
+    int variableCount;
+    do {
+      variableCount = words.wordVariables.size();
+      words.collectWordVariables(query);
+    } while (words.wordVariables.size() > variableCount);
     return Relations.rewriteScalars(
         query,
         node -> {
@@ -50,28 +80,104 @@ final class ClockWords {
           }
           boolean hasDate = DATE_TYPE.matcher(type.name()).matches();
           if (!(hasDate || TIME_TYPE.matcher(type.name()).matches())
-              || !(rewritesAll
-                  || Scalars.contains(node, each -> isMatchingText(each, WORD.asPredicate())))) {
+              || !words.mayContainWord(arguments.getFirst())) {
             return node;
           }
           Constant now = clock.get();
+          if (arguments.getFirst() instanceof Constant(String word, _) && word != null) {
+            Optional<Scalar> value = createPortableValue(word, now, type);
+            if (value.isPresent()) {
+              return value.get();
+            }
+          }
           Scalar text =
               replaceWord(arguments.getFirst(), "now", now, ", 'YYYY-MM-DD HH24:MI:SS.USOF'");
           if (hasDate) {
-            text = replaceWord(text, "today", now, ", 'YYYY-MM-DD'");
-            text = replaceWord(text, "tomorrow", now, "::date + 1, 'YYYY-MM-DD'");
-            text = replaceWord(text, "yesterday", now, "::date - 1, 'YYYY-MM-DD'");
+            // PostgreSQL rejects a date with hyphens after a time of day.
+            text = replaceWord(text, "today", now, ", 'YYYYMMDD'");
+            text = replaceWord(text, "tomorrow", now, "::date + 1, 'YYYYMMDD'");
+            text = replaceWord(text, "yesterday", now, "::date - 1, 'YYYYMMDD'");
           }
           return new Call(
               Routine.ofCast(Routine.TEXT_CAST, "text", routine.volatility()), List.of(text), type);
         });
   }
 
-  private static boolean isMatchingText(Scalar node, Predicate<String> matcher) {
-    return node instanceof Constant(String text, var type)
-        && text != null
-        && (Types.isString(type) || type.equals(Types.UNKNOWN))
-        && matcher.test(text);
+  /** Returns an expression that a source can evaluate, if {@code word} is a single word. */
+  private static Optional<Scalar> createPortableValue(String word, Constant now, ValueType type) {
+    if (QueryBinder.isClockParameter(word, type)) {
+      return Optional.of(QueryBinder.castTime(now, type));
+    }
+    Integer dayOffset = DAY_OFFSETS.get(word.strip().toLowerCase(Locale.ROOT));
+    if (dayOffset == null || !type.name().matches("date|timestamp with(out)? time zone")) {
+      return Optional.empty();
+    }
+    List<Scalar> operands =
+        List.of(
+            QueryBinder.castTime(now, Types.DATE),
+            new Constant(dayOffset.toString(), Types.INTEGER));
+    return Optional.of(QueryBinder.castTime(new Call(ADD_DAYS, operands, Types.DATE), type));
+  }
+
+  private void collectWordVariables(Relation operator) {
+    if (operator instanceof Relation.With with) {
+      columnsByTableId.put(with.tableId(), with.definition().columns());
+    } else if (operator instanceof Relation.Recursion recursion) {
+      columnsByTableId.put(recursion.tableId(), recursion.columns());
+    }
+    Relations.listChildren(operator).forEach(this::collectWordVariables);
+    switch (operator) {
+      case Relation.Project project ->
+          project
+              .assignments()
+              .forEach(each -> markVariable(each.variable(), List.of(each.value())));
+      case Relation.Aggregate aggregate ->
+          aggregate.calls().forEach(call -> markVariable(call.variable(), call.arguments()));
+      case Relation.Window window ->
+          window.calls().forEach(call -> markVariable(call.variable(), call.arguments()));
+      case Relation.TableFunction(var columns, var item) ->
+          columns.forEach(column -> markVariable(column, item.operands()));
+      case Relation.Values(var columns, var rows) -> rows.forEach(row -> markColumns(columns, row));
+      case Relation.CommonTableScan(int tableId, var columns) ->
+          markColumns(columns, columnsByTableId.getOrDefault(tableId, List.of()));
+      case Relation.SetOperation _, Relation.Recursion _ ->
+          Relations.listInputs(operator)
+              .forEach(input -> markColumns(operator.columns(), input.columns()));
+      default -> {}
+    }
+  }
+
+  private void markColumns(List<Variable> columns, List<? extends Scalar> values) {
+    for (int index = 0; index < Math.min(columns.size(), values.size()); index++) {
+      markVariable(columns.get(index), List.of(values.get(index)));
+    }
+  }
+
+  private void markVariable(Variable variable, List<Scalar> operands) {
+    if (operands.stream().anyMatch(this::mayContainWord)) {
+      wordVariables.add(variable);
+    }
+  }
+
+  private boolean mayContainWord(Scalar node) {
+    if (node.type().equals(Scalar.BOOLEAN)) {
+      return false;
+    }
+    if (node instanceof Scalar.Subquery subquery) {
+      return !Collections.disjoint(wordVariables, subquery.relation().columns());
+    }
+    for (Scalar operand : Scalars.listOperands(node)) {
+      if (mayContainWord(operand)) {
+        return true;
+      }
+    }
+    return node instanceof Variable variable
+        ? wordVariables.contains(variable)
+        : isWordConstant(node);
+  }
+
+  private static boolean isWordConstant(Scalar node) {
+    return node instanceof Constant(String text, _) && text != null && WORD.matcher(text).find();
   }
 
   /** {@code argumentsSql} follows {@code now} in a call of {@code to_char}. */

@@ -221,7 +221,7 @@ public final class QueryBinder {
         age, List.of(castTime(castTime(readClock(), Types.DATE), type), operand), Types.INTERVAL);
   }
 
-  private static Scalar castTime(Scalar operand, ValueType type) {
+  static Scalar castTime(Scalar operand, ValueType type) {
     String function = requireNonNull(CLOCK_CAST_FUNCTIONS.get(type.name()));
     return type.equals(operand.type())
         ? operand

@@ -21,7 +21,7 @@ public final class QueryClock {
       Pattern.compile(
           "(?<![\\w.])(?:(now|transaction_timestamp|statement_timestamp)\\(\\)"
               + "|(CURRENT_DATE|CURRENT_TIME|CURRENT_TIMESTAMP|LOCALTIME|LOCALTIMESTAMP)\\b(\\(\\d\\))?)"
-              + "|\\('((?i:now|today|tomorrow|yesterday))'::text\\)(?=::(?:date|time|timestamp)(?![\\w.]))"
+              + "|\\('((?i:now|today|tomorrow|yesterday))'::(?:text|character varying|bpchar)\\)(?=::(?:date|time|timestamp)(?![\\w.]))"
               + "|'[^']*+'|\"[^\"]*+\"");
 
   private static final Map<String, String> TYPES_BY_KEYWORD =

@@ -26,16 +26,32 @@ final class ClockViews {
   /** A text constant in a node tree, up to the decimal bytes that follow its length. */
   private static final String TEXT_CONSTANT_REGEX = "CONST [^[}]*[[] (-?[0-9]+ ){4}";
 
+  private static final String WORD_BYTES_REGEX =
+      formatBytesRegex("now", "today", "tomorrow", "yesterday");
+
+  /** Fields whose nodes are complete and at most four levels deep. */
+  private static final String FIELDS_REGEX = "([^{}]|[{]".repeat(4) + "[^{}]*" + "[}])*".repeat(4);
+
+  /**
+   * A cast from text to a date or time type, or to an array or range of one, whose operand is more
+   * than one word but has a constant with such a word between spaces, quotes, commas or brackets.
+   * No value can replace that word in the view's definition.
+   */
+  private static final String NESTED_WORD_CAST_REGEX =
+      ("[{]COERCEVIAIO :arg (?![{]%1$s(%2$s)[]])([{]%3$s)*[{]%1$s((-?[0-9]+ )*%4$s)?(%2$s)(%4$s[-0-9 ]*)?[]][}](%3$s[}])*"
+              + " :resulttype (108[23]|111[45]|118[2-5]|1266|1270|390[89]|391[0-3]|453[3-5]) ")
+          .formatted(
+              TEXT_CONSTANT_REGEX, WORD_BYTES_REGEX, FIELDS_REGEX, "(3[24]|4[014]|9[13]|12[35]) ");
+
   /**
    * The functions 1299, 2647 and 2648 are {@code now}, {@code transaction_timestamp} and {@code
    * statement_timestamp}. Operations 0 to 8 are {@code CURRENT_DATE} to {@code LOCALTIMESTAMP}. The
-   * last alternative is a cast of a text constant such as 'now' to a date or time type.
+   * last alternatives are casts of a text constant such as 'now' to a date or time type.
    */
   static final String CLOCK_NODE_REGEX =
       " :funcid (1299|2647|2648) |[{]SQLVALUEFUNCTION :op [0-8] "
-          + "|[{]COERCEVIAIO :arg [{]%s(%s)[]][}] :resulttype (1082|1083|1114|1184|1266) "
-              .formatted(
-                  TEXT_CONSTANT_REGEX, formatBytesRegex("now", "today", "tomorrow", "yesterday"));
+          + "|[{]COERCEVIAIO :arg [{]%s(%s)[]][}] :resulttype (1082|1083|1114|1184|1266) |%s"
+              .formatted(TEXT_CONSTANT_REGEX, WORD_BYTES_REGEX, NESTED_WORD_CAST_REGEX);
 
   /**
    * The nodes with text that some versions deparse without quotes, so that it would become SQL: a
@@ -99,7 +115,10 @@ final class ClockViews {
             AND refobjid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE mode = 'AccessExclusiveLock'
               AND database = (SELECT oid FROM pg_database WHERE datname = current_database())))) AS is_locked) AS locks\
       """
-          .formatted(CLOCK_NODE_REGEX, UNQUOTED_NODE_REGEX, USED_OBJECTS_SQL);
+          .formatted(
+              CLOCK_NODE_REGEX,
+              UNQUOTED_NODE_REGEX + "|" + NESTED_WORD_CAST_REGEX,
+              USED_OBJECTS_SQL);
 
   private static final int MAX_DEPTH = 16;
   private static final int MAX_DEFINITION_LENGTH = 1 << 20;

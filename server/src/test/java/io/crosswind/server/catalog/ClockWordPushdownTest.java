@@ -1,0 +1,30 @@
+package io.crosswind.server.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.server.postgres.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClockWordPushdownTest {
+  @Test
+  void comparisonWithAWordRunsAtTheSource(@TempDir Path directory) throws IOException {
+    try (var server = new TestPostgres(TestNode.openDirectory(directory).resolve("source"))) {
+      server.executeScript("postgres", "CREATE DATABASE a");
+      server.executeScript("a", "CREATE TABLE events AS SELECT current_date AS day");
+      try (var node = new TestNode(directory.resolve("node"), server, List.of("a"), "")) {
+        node.awaitTable("a.events");
+        assertThat(List.of("now", "today", "yesterday"))
+            .allSatisfy(word ->
+                assertThat(
+                        node.query(
+                            "EXPLAIN SELECT day FROM a.events WHERE day = '%s'::text::date"
+                                .formatted(word)))
+                    .containsPattern("\"events\" \"t1\" WHERE .*\"day\" ="));
+      }
+    }
+  }
+}
