@@ -60,6 +60,10 @@ class ProofInputsTest {
               CREATE TABLE @_b PARTITION OF @ (CONSTRAINT own CHECK (region <> '')) DEFAULT PARTITION BY LIST (id); \
               CREATE TABLE @_a1 PARTITION OF @_a DEFAULT; CREATE TABLE @_b1 PARTITION OF @_b (CHECK (region = 'eu')) FOR VALUES IN (10) \
             | CREATE TABLE @_b2 PARTITION OF @_b DEFAULT; INSERT INTO @ VALUES ('us', 11)
+          second_parent | true \
+            | CREATE TABLE @ (region text NOT NULL CHECK (region = 'eu') NO INHERIT); \
+              CREATE TABLE @_other (region text NOT NULL CONSTRAINT own CHECK (region = 'eu')); CREATE TABLE @_child () INHERITS (@, @_other) \
+            | ALTER TABLE @_other DROP CONSTRAINT own, ADD CONSTRAINT own CHECK (region <> ''); INSERT INTO @_child VALUES ('us')
           own_bound | true \
             | CREATE TABLE @_parent (region text NOT NULL) PARTITION BY LIST (region); CREATE TABLE @ PARTITION OF @_parent FOR VALUES IN ('eu') \
             | ALTER TABLE @_parent DETACH PARTITION @; ALTER TABLE @_parent ATTACH PARTITION @ FOR VALUES IN ('eu', 'us'); INSERT INTO @ VALUES ('us')

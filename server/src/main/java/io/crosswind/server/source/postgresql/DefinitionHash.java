@@ -94,10 +94,13 @@ final class DefinitionHash {
               ROW(nullif(parent_id, c.oid), CASE WHEN parent_id IS NULL OR relhassubclass THEN nullif(member.id, c.oid) END),
               CASE WHEN parent_id IS NULL AND relispartition THEN ARRAY(%s) END,
               ARRAY(SELECT ROW(conname, convalidated, connoinherit,
-                  CASE WHEN conislocal OR parent_id IS NULL THEN concat(conbin::text, ARRAY(
+                  CASE WHEN conislocal OR NOT EXISTS (SELECT FROM pg_constraint p
+                    WHERE p.conrelid = parent_id AND p.contypid = 0 AND p.conname = k.conname
+                      AND p.contype = 'c' AND NOT p.connoinherit)
+                  THEN concat(conbin::text, ARRAY(
                     SELECT attname FROM pg_attribute WHERE attrelid = conrelid AND attnum = ANY (conkey)
                     ORDER BY attnum)) END)
-                FROM pg_constraint WHERE conrelid = member.id AND contype = 'c' ORDER BY conname),
+                FROM pg_constraint k WHERE conrelid = member.id AND contype = 'c' ORDER BY conname),
               ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = member.id AND attnum > 0 AND attnotnull
                   AND NOT EXISTS (SELECT FROM pg_constraint
                     WHERE conrelid = attrelid AND contype = 'n' AND NOT convalidated AND conkey = ARRAY[attnum])
