@@ -14,3 +14,5 @@ caught up, and a delayed one for its whole delay. `StandbyTest.standbyAtTheUrlIs
 **Test.** `SkewedStandbyTest.commitInTheFutureOfBothClocksProvesNothing`, which failed without the fix.
 
 **Cost.** Under such a clock, a new gateway reads the standby only once it streams and has caught up.
+
+**Review.** An independent check found that the edit of `SkewedStandbyTest` let two mutants pass that the old test had caught. The streaming case is restored, and `commitWithinTheToleratedSkewAgesFromItsFirstObservation` covers the other, as that check proposed.

@@ -37,7 +37,16 @@ class SkewedStandbyTest {
     measureLag(900L, 100, startEpochSeconds + SKEW_SECONDS, 0);
     Thread.sleep(500);
 
-    assertThat(measureLag(null, 200, startEpochSeconds + SKEW_SECONDS + 1, 0))
+    assertThat(measureLag(900L, 200, startEpochSeconds + SKEW_SECONDS + 1, 0))
+        .isBetween(0.5, SKEW_SECONDS);
+  }
+
+  @Test
+  void commitWithinTheToleratedSkewAgesFromItsFirstObservation() throws InterruptedException {
+    measureLag(null, 100, startEpochSeconds + SKEW_SECONDS, -0.9);
+    Thread.sleep(500);
+
+    assertThat(measureLag(null, 100, startEpochSeconds + SKEW_SECONDS, -0.4))
         .isBetween(0.5, SKEW_SECONDS);
   }
 
