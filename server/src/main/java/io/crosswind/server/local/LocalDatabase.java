@@ -21,6 +21,7 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.ByteBudget;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.PeriodicTask;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
@@ -57,6 +58,7 @@ public final class LocalDatabase implements AutoCloseable {
 
   private static final Duration MAX_LOCK_POLL_TIME = Duration.ofSeconds(10);
   private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(1);
+  private static final Duration INSTALLATION_RETRY_DELAY = Duration.ofSeconds(2);
 
   /**
    * Below the timeout of the analyses that wait for the views that a catalog query has replaced.
@@ -71,6 +73,7 @@ public final class LocalDatabase implements AutoCloseable {
 
   private final Options options;
   private final ByteBudget tableBudget;
+  private final PeriodicTask installationRetry;
 
   /** Analysis holds the read lock; a schema change and a restart hold the write lock. */
   private final ReentrantReadWriteLock schemaLock = new ReentrantReadWriteLock();
@@ -131,6 +134,8 @@ public final class LocalDatabase implements AutoCloseable {
   private LocalDatabase(Options options) {
     this.options = options;
     tableBudget = new ByteBudget(options.maxTempBytes());
+    installationRetry =
+        new PeriodicTask("schema-retry", INSTALLATION_RETRY_DELAY, this::retryInstallation);
   }
 
   /** Returns a database whose process starts at the first {@link #installCatalog}. */
@@ -168,14 +173,28 @@ public final class LocalDatabase implements AutoCloseable {
         current.installer.updateRowCounts(catalog);
         return current;
       }
-      try {
-        current.changeSchema(catalog, views);
-        return current;
-      } catch (QueryException failure) {
-        LOGGER.warn("cannot change the logical schema in place; restarting", failure);
-        return restartServer(catalog);
-      }
+      return changeSchema(current, catalog);
     });
+  }
+
+  private Instance changeSchema(Instance current, Catalog catalog) {
+    try {
+      current.changeSchema(catalog, viewDefinitions);
+      return current;
+    } catch (QueryException failure) {
+      LOGGER.warn("cannot change the logical schema in place; restarting", failure);
+      return restartServer(catalog);
+    }
+  }
+
+  private void retryInstallation() {
+    Instance observed = instance;
+    if (observed != null && observed.schema.hasTransientFailure()) {
+      runWhenUnused(() -> {
+        Instance current = requireNonNull(instance);
+        return changeSchema(current, current.schema.catalog());
+      });
+    }
   }
 
   /** Runs {@code sql} as the owner, now if the server is running, and after each start. */
@@ -535,6 +554,7 @@ public final class LocalDatabase implements AutoCloseable {
 
   @Override
   public void close() {
+    installationRetry.close();
     runLocked(
         schemaLock.writeLock(),
         () -> {

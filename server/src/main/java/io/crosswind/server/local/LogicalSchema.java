@@ -5,6 +5,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.lexer.SearchPaths;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.NamedRelation;
 import io.crosswind.server.query.ViewDefinition;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +30,10 @@ record LogicalSchema(
     Map<TableName, QueryError> missingRelations,
     InexactConstructs inexactConstructs) {
   static final String DEFAULT_SCHEMA = "public";
+
+  /** The failures of the disk, the process or a lock. 57P03 is a source that is not imported. */
+  private static final Pattern TRANSIENT_SQL_STATE =
+      Pattern.compile("08...|40P01|53100|53300|55P03|57P0[12]|58030");
 
   record View(ViewDefinition definition, AnalyzedQuery query) {}
 
@@ -61,6 +67,12 @@ record LogicalSchema(
     return error;
   }
 
+  /** Returns whether another attempt may create a missing relation from the same catalog. */
+  boolean hasTransientFailure() {
+    return missingRelations.values().stream()
+        .anyMatch(error -> TRANSIENT_SQL_STATE.matcher(error.sqlState()).matches());
+  }
+
   /** Replaces "relation does not exist" with the cause if the relation is only unavailable. */
   RuntimeException explainMissingRelation(QueryError error) {
     return Stream.of(catalog.unavailableTables(), missingRelations)
@@ -70,6 +82,24 @@ record LogicalSchema(
             cause -> new UnavailableRelationException(cause.getKey(), cause.getValue()))
         .findFirst()
         .orElseGet(() -> new QueryException(error));
+  }
+
+  /**
+   * Throws if a name in {@code sql} may mean an unavailable relation, in place of which PostgreSQL
+   * has found one in a later schema of {@code searchPath}.
+   */
+  void checkSearchPath(String sql, String searchPath, QueryTree tree) {
+    List<String> schemas = SearchPaths.parseSearchPath(searchPath);
+    for (TableName resolved : findTables(tree.listValues("relid"))) {
+      for (int index = 0; index < schemas.indexOf(resolved.schema()); index++) {
+        var name = new TableName(schemas.get(index), resolved.name());
+        QueryError cause =
+            missingRelations.getOrDefault(name, catalog.unavailableTables().get(name));
+        if (cause != null && SearchPaths.hasUnqualifiedName(sql, name.name())) {
+          throw new UnavailableRelationException(name, cause);
+        }
+      }
+    }
   }
 
   private static boolean isNamedInMessage(TableName table, String message) {

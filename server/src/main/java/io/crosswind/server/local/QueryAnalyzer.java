@@ -97,11 +97,9 @@ final class QueryAnalyzer {
         describeStatement(connection, sql, parameterTypeOids, parameters, schema);
     List<ValueType> parameterTypes =
         description.parameterTypeOids().stream().map(oid -> getType(oid, -1)).toList();
-    return new ParsedStatement(
-        sql,
-        description.parameterTypeOids(),
-        description.fields(),
-        readTree(connection, sql, parameterTypes, parameters, isInsert));
+    QueryTree tree = readTree(connection, sql, parameterTypes, parameters, isInsert);
+    schema.checkSearchPath(sql, settings.searchPath(), tree);
+    return new ParsedStatement(sql, description.parameterTypeOids(), description.fields(), tree);
   }
 
   AnalyzedQuery translateStatement(ParsedStatement statement, LogicalSchema schema) {

@@ -97,7 +97,8 @@ final class SchemaOverlay {
     Set<TableName> names = new HashSet<>();
     context.droppedViews().stream()
         .map(ViewEditor::qualifyName)
-        .filter(schema.views()::containsKey)
+        .filter(
+            name -> schema.views().containsKey(name) || schema.missingRelations().containsKey(name))
         .forEach(names::add);
     for (ViewDefinition view : context.views()) {
       TableName name = ViewEditor.qualifyName(view.name());
@@ -148,6 +149,7 @@ final class SchemaOverlay {
                   .collect(Collectors.joining(", ", "DROP VIEW IF EXISTS ", " CASCADE"))));
     }
     schema.relationNames().values().removeAll(droppedNames);
+    schema.missingRelations().keySet().removeAll(changedNames);
     restoredTables.forEach(definitions::remove);
     restoredTables.forEach(this::replaceTable);
     context.droppedViews().forEach(name -> definitions.remove(ViewEditor.qualifyName(name)));

@@ -4,13 +4,11 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SourceProfile;
-import io.crosswind.server.lexer.SqlLexer;
-import io.crosswind.server.lexer.SqlToken;
+import io.crosswind.server.lexer.SearchPaths;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.NamedRelation;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * The private PostgreSQL skips a schema that it lacks, and would find a later table of the same
@@ -28,26 +26,17 @@ final class SearchPathCheck {
       return;
     }
     List<String> schemas =
-        SessionParameters.parseSearchPath(settings.searchPath()).stream()
+        SearchPaths.parseSearchPath(settings.searchPath()).stream()
             .dropWhile(name -> !sources.containsKey(name) || sources.get(name).isImported())
             .toList();
     for (NamedRelation relation : query.relations()) {
       if (schemas.contains(relation.name().schema())
-          && hasUnqualifiedName(query.sql(), relation.name().name())) {
+          && SearchPaths.hasUnqualifiedName(query.sql(), relation.name().name())) {
         throw new QueryException(
             SqlState.CANNOT_CONNECT_NOW,
             "cannot resolve \"%s\", because source \"%s\" is on search_path and its schema has not been imported yet"
                 .formatted(relation.name().name(), schemas.getFirst()));
       }
     }
-  }
-
-  private static boolean hasUnqualifiedName(String sql, String name) {
-    List<SqlToken> tokens = SqlLexer.tokenizeSql(sql);
-    return IntStream.range(1, tokens.size())
-        .anyMatch(index ->
-            tokens.get(index).isIdentifier()
-                && tokens.get(index).value().equals(name)
-                && !tokens.get(index - 1).matches("."));
   }
 }

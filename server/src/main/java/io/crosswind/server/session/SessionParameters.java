@@ -1,11 +1,11 @@
 package io.crosswind.server.session;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import io.crosswind.planner.request.PlannerOptions;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.lexer.SearchPaths;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.ClientQuery;
 import io.crosswind.server.query.QueryContext;
@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +52,6 @@ public record SessionParameters(Map<String, String> values, Map<String, String> 
           "timezone");
   private static final Map<String, String> DISPLAY_NAMES =
       Map.of("datestyle", "DateStyle", "intervalstyle", "IntervalStyle", "timezone", "TimeZone");
-  private static final Pattern SEARCH_PATH_ELEMENT =
-      Pattern.compile("\"((?:[^\"]|\"\")*+)\"|[^\\s,]+");
   private static final Map<String, Long> MILLIS_BY_UNIT =
       Map.of("", 1L, "ms", 1L, "s", 1000L, "min", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
 
@@ -138,19 +135,7 @@ public record SessionParameters(Map<String, String> values, Map<String, String> 
   }
 
   List<String> listSearchPath() {
-    return parseSearchPath(getValue("search_path"));
-  }
-
-  /** Returns the schemas of a value that PostgreSQL has accepted. */
-  static List<String> parseSearchPath(String path) {
-    return SEARCH_PATH_ELEMENT
-        .matcher(path)
-        .results()
-        .map(element ->
-            element.group(1) == null
-                ? Ascii.toLowerCase(element.group())
-                : element.group(1).replace("\"\"", "\""))
-        .toList();
+    return SearchPaths.parseSearchPath(getValue("search_path"));
   }
 
   QueryRequest createRequest(

@@ -16,6 +16,7 @@ import io.crosswind.server.cluster.ViewStore;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ViewConfig;
+import io.crosswind.server.lexer.SearchPaths;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.local.LocalDatabase;
@@ -173,7 +174,7 @@ public final class ViewCatalog {
   /** Returns whether a change of a saved view outside {@code context} can change the answer. */
   boolean mayDependOnSavedViews(
       AnalyzedQuery query, SessionSettings settings, QueryContext context) {
-    List<String> path = SessionParameters.parseSearchPath(settings.searchPath());
+    List<String> path = SearchPaths.parseSearchPath(settings.searchPath());
     boolean mayBeShadowed =
         path.contains(SCHEMA)
             && path.indexOf(SCHEMA) < path.size() - 1

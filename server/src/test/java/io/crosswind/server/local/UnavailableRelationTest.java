@@ -1,0 +1,93 @@
+package io.crosswind.server.local;
+
+import static io.crosswind.server.local.LocalFixtures.createCatalog;
+import static io.crosswind.server.local.LocalFixtures.createTable;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.postgres.TestPostgres;
+import io.crosswind.server.query.QueryContext;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UnavailableRelationTest {
+  private static final Catalog CATALOG =
+      createCatalog(
+          List.of(),
+          createTable("crm", "invoices", "id integer"),
+          createTable("crm", "totals", "id integer"));
+
+  @TempDir Path directory;
+
+  @Test
+  void unavailableRelationHidesLaterSchemasOfTheSearchPath() {
+    try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
+      database.installCatalog(CATALOG, Map.of("totals", "SELECT dropped FROM crm.totals"));
+
+      assertThat(resolveSchema(database, "TABLE invoices", "public, crm"))
+          .isEqualTo("source billing is unreachable");
+      assertThat(resolveSchema(database, "TABLE totals", "public, crm"))
+          .startsWith("relation public.totals is unavailable");
+      assertThat(resolveSchema(database, "TABLE invoices", "crm, public")).isEqualTo("crm");
+      assertThat(resolveSchema(database, "TABLE invoices", "crm")).isEqualTo("crm");
+      assertThat(resolveSchema(database, "SELECT invoices.id FROM crm.invoices", "public, crm"))
+          .isEqualTo("crm");
+
+      var withoutView =
+          new QueryContext(
+              List.of(), List.of("totals"), List.of(), false, Map.of(), List.of(), false, false);
+      assertThat(resolveSchema(database, "TABLE totals", "public, crm", withoutView))
+          .isEqualTo("crm");
+    }
+  }
+
+  @Test
+  void createsRelationsOnceTheDiskHasSpaceAgain() {
+    try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
+      database.installCatalog(createCatalog(List.of()), Map.of());
+      database.addSetupStatement(
+          """
+          CREATE FUNCTION raise_disk_full() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN RAISE disk_full; END';
+          CREATE EVENT TRIGGER disk_full ON ddl_command_start WHEN TAG IN ('CREATE TABLE', 'CREATE VIEW')
+            EXECUTE FUNCTION raise_disk_full()
+          """);
+      database.installCatalog(CATALOG, Map.of("copy", "TABLE crm.totals", "one", "SELECT 1"));
+      assertThat(resolveSchema(database, "TABLE crm.totals", "public")).endsWith("disk_full");
+      assertThat(resolveSchema(database, "TABLE one", "public")).endsWith("disk_full");
+
+      database.addSetupStatement("DROP EVENT TRIGGER disk_full");
+
+      TestPostgres.waitUntil(() -> database.listMissingRelations().isEmpty());
+      assertThat(resolveSchema(database, "TABLE copy", "public")).isEqualTo("public");
+    }
+  }
+
+  private static String resolveSchema(LocalDatabase database, String sql, String searchPath) {
+    return resolveSchema(database, sql, searchPath, QueryContext.EMPTY);
+  }
+
+  /** Returns the schema of the relation that {@code sql} names, or the error message. */
+  private static String resolveSchema(
+      LocalDatabase database, String sql, String searchPath, QueryContext context) {
+    try {
+      return database
+          .analyzeQuery(
+              sql,
+              List.of(),
+              new SessionSettings("UTC", "ISO, MDY", "postgres", 1, "hex", searchPath),
+              "analyst",
+              context)
+          .relations()
+          .getFirst()
+          .name()
+          .schema();
+    } catch (QueryException failure) {
+      return failure.getError().message();
+    }
+  }
+}
