@@ -1,5 +1,6 @@
 package io.crosswind.server.results;
 
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchCodec;
@@ -166,14 +167,13 @@ final class FileResultWriter implements ResultWriter {
     }
     long deadlineNanos = System.nanoTime() + peerTimeout.toNanos();
     while (true) {
-      boolean hadPeers = !replicator.listPeers().isEmpty();
       try {
         return replicator.replicateFile(name, file, Duration.ZERO);
       } catch (QueryException failure) {
-        if ((hadPeers && !replicator.listPeers().isEmpty())
+        if (failure.getError().kind() == QueryError.Kind.PERMANENT
             || cancellation.isCancelled()
             || System.nanoTime() - deadlineNanos > 0) {
-          throw failure;
+          throw new QueryException(failure.getError().withKind(QueryError.Kind.PERMANENT), failure);
         }
       }
     }

@@ -3,7 +3,10 @@ package io.crosswind.server.results;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.RemovalNotification;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.cluster.Membership;
@@ -81,13 +84,17 @@ final class ResultReplicator {
     return rttMillis.keySet().stream().sorted(Comparator.comparing(rttMillis::get)).toList();
   }
 
-  /** Returns the node that has synced a copy; empty only in a cluster of one node. */
+  /**
+   * Returns the node that has synced a copy; empty only in a cluster of one node. A failure is
+   * transient unless there are live peers, and each of them has failed in every round.
+   */
   Optional<String> replicateFile(String name, FileChannel file, Duration age) throws IOException {
     if (membership.listNodes().size() == 1) {
       return Optional.empty();
     }
     String problem = "no other node is alive";
     String sqlState = SqlState.CANNOT_CONNECT_NOW;
+    Multiset<String> failedNodes = HashMultiset.create();
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       for (String node : listTargets()) {
         var upload = new ResultUpload(exchange, node, name, file);
@@ -95,6 +102,7 @@ final class ResultReplicator {
           return Optional.of(upload.finish(age));
         } catch (QueryException failure) {
           upload.abort();
+          failedNodes.add(node);
           problem = failure.getError().message();
           sqlState =
               failure.getError().sqlState().equals(SqlState.DISK_FULL)
@@ -104,7 +112,13 @@ final class ResultReplicator {
       }
       Uninterruptibles.sleepUninterruptibly(ROUND_DELAY);
     }
-    throw new QueryException(sqlState, "cannot store a second copy of the result: " + problem);
+    List<String> peers = listPeers();
+    boolean isPermanent =
+        !peers.isEmpty()
+            && peers.stream().allMatch(node -> failedNodes.count(node) == MAX_ROUND_COUNT);
+    throw new QueryException(
+        QueryError.of(sqlState, "cannot store a second copy of the result: " + problem)
+            .withKind(isPermanent ? QueryError.Kind.PERMANENT : QueryError.Kind.TRANSIENT));
   }
 
   /** Starts to copy a file that is still being written; empty if no other node is alive. */
