@@ -32,6 +32,8 @@ import java.util.regex.Pattern;
  * unlogged table that is never committed: parallel workers can read it and other sessions cannot.
  */
 final class StageStatement {
+  private static final String IO_ERROR = "58030";
+
   /** Above this, join order needs statistics. See journal/local-stage-execution.md. */
   private static final long MAX_JOINED_ARRAY_ROW_COUNT = 10_000;
 
@@ -147,6 +149,12 @@ final class StageStatement {
       connection.executePipeline(
           LocalSettings.createReadOnlyPipeline(settingValues, query), cancellation);
     } catch (QueryException failure) {
+      if (isFileError(failure.getError())) {
+        throw new QueryException(
+            QueryError.of(IO_ERROR, failure.getError().message())
+                .withKind(QueryError.Kind.TRANSIENT),
+            failure);
+      }
       if (hasObjectReferences && failure.getError().sqlState().startsWith("42")) {
         throw new QueryException(OBJECT_REFERENCE_ERROR, failure);
       }
@@ -154,6 +162,13 @@ final class StageStatement {
     } finally {
       tableBudget.release(reservedByteCount);
     }
+  }
+
+  /** PostgreSQL reports EROFS, EACCES and EPERM as a missing privilege. */
+  private static boolean isFileError(QueryError error) {
+    return error.sqlState().equals(IO_ERROR)
+        || (error.sqlState().equals(SqlState.INSUFFICIENT_PRIVILEGE)
+            && error.message().startsWith("could not "));
   }
 
   /**

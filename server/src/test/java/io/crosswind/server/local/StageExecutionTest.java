@@ -10,13 +10,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.schema.UserType;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -50,6 +54,31 @@ class StageExecutionTest {
   private static List<List<String>> executeStage(String sql, List<Input> inputs, Spool... spools) {
     return LocalFixtures.executeStage(
         database, sql, inputs, List.of(spools), new CancellationToken());
+  }
+
+  @Test
+  void unwritableDataDirectoryIsATransientIoError() throws IOException {
+    Spool rows = createSpool(directory, 1, Collections.nCopies(100_000, List.of("x".repeat(100))));
+    List<Input> inputs = List.of(createInput(List.of(), "text"));
+    String databaseOid =
+        executeStage("SELECT oid FROM pg_database WHERE datname = current_database()", List.of())
+            .getFirst()
+            .getFirst();
+    Path databaseDirectory =
+        Path.of("/proc/%d/cwd/base".formatted(database.getProcessHandle().pid()), databaseOid);
+    Files.setPosixFilePermissions(databaseDirectory, PosixFilePermissions.fromString("r-x------"));
+    try {
+      assertThatThrownBy(() -> executeStage("SELECT count(*) FROM @0 t", inputs, rows))
+          .isInstanceOfSatisfying(
+              QueryException.class,
+              failure -> {
+                assertThat(failure.getError().sqlState()).isEqualTo("58030");
+                assertThat(failure.getError().kind()).isEqualTo(QueryError.Kind.TRANSIENT);
+              });
+    } finally {
+      Files.setPosixFilePermissions(
+          databaseDirectory, PosixFilePermissions.fromString("rwx------"));
+    }
   }
 
   @ParameterizedTest
