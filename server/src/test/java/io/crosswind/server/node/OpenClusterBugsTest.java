@@ -224,13 +224,22 @@ class OpenClusterBugsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a source's view has no column statistics",
-      withExceptions = AssertionError.class)
   void estimatesTheRowsOfARangeOfASourceView() throws Exception {
+    checkRangeEstimate("TABLE orders");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a source's view with a filter has no column statistics",
+      withExceptions = AssertionError.class)
+  void estimatesTheRowsOfARangeOfAFilteredSourceView() throws Exception {
+    checkRangeEstimate("SELECT * FROM orders WHERE id <> 7");
+  }
+
+  private static void checkRangeEstimate(String viewSql) throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(1);
         var client = new ApiClient(cluster, 0, "root", "")) {
-      cluster.getSource().executeScript("sales", "CREATE VIEW all_orders AS TABLE orders");
+      cluster.getSource().executeScript("sales", "CREATE VIEW all_orders AS " + viewSql);
       for (String relation : List.of("orders", "all_orders")) {
         String path =
             client.waitForQuery(

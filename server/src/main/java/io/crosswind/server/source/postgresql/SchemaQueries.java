@@ -70,12 +70,32 @@ final class SchemaQueries {
       "FROM (SELECT c.*, n.nspname %s) AS c, LATERAL (%s) AS size".formatted(READABLE_TABLES, SIZE);
 
   /**
+   * The column {@code column_name} of table {@code table_id} that each column {@code name} of a
+   * view {@code c} returns. Only a view with every row of one table has any, because the statistics
+   * would otherwise reveal the rows that it hides.
+   */
+  private static final String VIEW_COLUMNS =
+      """
+      SELECT match[2]::oid AS table_id,
+        (SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum = match[1]::int2) AS name,
+        (SELECT attname FROM pg_attribute WHERE attrelid = match[2]::oid AND attnum = match[3]::int2) AS column_name
+      FROM (SELECT ev_action::text AS tree FROM pg_rewrite
+            WHERE c.relkind = 'v' AND ev_class = c.oid AND rulename = '_RETURN' OFFSET 0) AS rule,
+        regexp_matches(tree,
+          ' :resno ([0-9]+) :resname [^:]+ :ressortgroupref [0-9]+ :resorigtbl ([1-9][0-9]*) :resorigcol ([0-9]+) :resjunk false',
+          'g') AS match
+      WHERE tree ~ ' :fromlist [(][{]RANGETBLREF :rtindex [0-9]+[}][)] :quals <>'
+        AND position('{QUERY ' IN substr(tree, 3)) = 0
+        AND tree !~ ' :has(Aggs|TargetSRFs) true| :(groupClause|groupingSets|havingQual|distinctClause|limitOffset|limitCount|tablesample) [({]'\
+      """;
+
+  /**
    * Autovacuum does not analyze a partitioned table, so its largest partition stands in. Long lists
    * and wide values are left out, which bounds what every node must hold.
    */
   private static final String STATISTICS =
       """
-      SELECT json_object_agg(attname, json_build_object(
+      SELECT json_object_agg(name, json_build_object(
         'nullFraction', null_frac, 'averageWidthBytes', avg_width,
         'distinctCount', CASE WHEN n_distinct < 0 THEN -n_distinct * size.row_count
                               ELSE n_distinct END,
@@ -86,18 +106,26 @@ final class SchemaQueries {
         'histogramBounds', ARRAY(
           SELECT bound FROM unnest(bounds) WITH ORDINALITY AS b (bound, position)
           WHERE avg_width <= 100 AND (position = cardinality(bounds)
-            OR (position - 1) % ((cardinality(bounds) + 100) / 101) = 0)
+            OR (position - 1) %% ((cardinality(bounds) + 100) / 101) = 0)
           ORDER BY position),
         'correlation', coalesce(correlation, 0)))
-      FROM (
-        SELECT DISTINCT ON (s.attname) s.*, s.histogram_bounds::text::text[] AS bounds
+      FROM ((
+        SELECT DISTINCT ON (s.attname) s.attname AS name, s.*, s.histogram_bounds::text::text[] AS bounds
         FROM pg_class sc JOIN pg_namespace sn ON sn.oid = sc.relnamespace,
           LATERAL (SELECT * FROM pg_stats
                    WHERE schemaname = sn.nspname AND tablename = sc.relname OFFSET 0) AS s
         WHERE sc.oid IN (c.oid, CASE c.relkind WHEN 'p' THEN size.largest_id END)
           AND NOT c.relispartition
-        ORDER BY s.attname, sc.oid <> c.oid, s.inherited DESC) AS chosen\
-      """;
+        ORDER BY s.attname, sc.oid <> c.oid, s.inherited DESC)
+        UNION ALL
+        SELECT name, s.*, s.histogram_bounds::text::text[]
+        FROM (%s) AS view_column,
+          LATERAL (SELECT relname, (SELECT nspname FROM pg_namespace WHERE oid = relnamespace) AS nspname
+                   FROM pg_class WHERE oid = table_id AND NOT relrowsecurity AND NOT relhassubclass OFFSET 0) AS stored,
+          LATERAL (SELECT * FROM pg_stats WHERE schemaname = stored.nspname AND tablename = stored.relname
+                     AND attname = column_name AND NOT inherited OFFSET 0) AS s) AS chosen\
+      """
+          .formatted(VIEW_COLUMNS);
 
   /** The built-in functions that execute a query that an argument contains or names. */
   private static final String SQL_EXECUTING_FUNCTION_REGEX = "_to_xml|^ts_(stat|rewrite)$";
