@@ -32,3 +32,5 @@ Later runs had four cores, the first two rows shared with other work. CI's optio
 | The same, with the second fix | 415 | No such failure, 1 stall |
 
 **Open.** The stalls are violations, and the limit was not raised for them. Each query spanned two or three outages of the quorum with only seconds between them. The four that were traced succeeded at their coordinators. Queries that used to fail in such an outage now wait, so they can reach the limit.
+
+`QuorumLossTest.queryFinishesBetweenRepeatedOutagesOfTheQuorum` leaves 2 s between outages of 30 s, and is marked as intermittent. In its first run the query missed one gap and finished in the second.

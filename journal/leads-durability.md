@@ -31,3 +31,5 @@ The leads come from independent tests of durability and of clients' records, and
 | A comparison of `point[]` reveals a hidden row | Fixed: bug-optimizer-10.md | `cases/barriers.sql` |
 | A stage that ended a worker moves to the next | A large one then runs in the private PostgreSQL: bug-engine-2.md | Read |
 | Generated columns, `NOT VALID` and `DEFAULT 'now'` in temporary tables | Fixed: bug-clients-7.md | Test |
+| A stored proof of a replica's lag ages by a wall clock | Reproduced and fixed: bug-durability-lead-lag-proof.md | Test |
+| The warm-up query retries every second without a quorum | No such retry exists. `Coordinator.warmUp` polls the node's own state for up to two minutes, and runs nothing before there is a quorum. Its 120 rounds at most neither read a source nor use the log | Read |

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crosswind.server.IntermittentFailure;
 import io.crosswind.server.http.ApiClient;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
@@ -92,6 +93,32 @@ class QuorumLossTest {
 
       JsonNode report = waitForReport(client, path);
       assertThat(report.path("state").asText()).as(report.toString()).isEqualTo("succeeded");
+    }
+  }
+
+  @Test
+  @IntermittentFailure("an election, a gateway change and a commit can outlast each gap")
+  void queryFinishesBetweenRepeatedOutagesOfTheQuorum() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(2);
+        var client = new ApiClient(cluster, 0, "root", "");
+        PostgresConnection lockHolder = cluster.getSource().openConnection("sales")) {
+      cluster.waitForGateways();
+      lockHolder.executeScript(LOCKED_VIEW);
+      String path = startQuery(cluster, client, "TABLE sales.locked_row");
+      long startNanos = System.nanoTime();
+
+      String state;
+      do {
+        cluster.stopNode(1);
+        lockHolder.executeScript("SELECT pg_advisory_unlock_all()");
+        Thread.sleep(Duration.ofSeconds(30));
+        cluster.startNode(1);
+        Thread.sleep(Duration.ofSeconds(2));
+        state = client.getPath(path).parseJson().path("state").asText();
+      } while (!state.equals("succeeded")
+          && Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() < 90);
+
+      assertThat(state).isEqualTo("succeeded");
     }
   }
 
