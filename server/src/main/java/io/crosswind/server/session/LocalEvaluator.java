@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
+import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -321,6 +322,35 @@ public final class LocalEvaluator {
             context == null
                 ? database.runAndRollBack(token, action)
                 : database.runAsUser(context, user, token, action));
+  }
+
+  /** Returns those of {@code types} that are no longer imported. */
+  List<ValueType> listMissingTypes(
+      List<ValueType> types, String user, CancellationToken cancellation) {
+    List<String> unlistedNames =
+        types.stream()
+            .filter(type ->
+                Types.isUserDefined(type)
+                    && getCatalog().userTypes().stream()
+                        .noneMatch(
+                            imported -> imported.name().equals(Types.getElementType(type).name())))
+            .map(ValueType::name)
+            .toList();
+    if (unlistedNames.isEmpty()) {
+      return List.of();
+    }
+    // The catalog also omits the row types of relations.
+    Command lookup =
+        Command.of(
+            "SELECT name FROM unnest($1::text[]) AS name WHERE to_regtype(name) IS NULL",
+            ArrayLiterals.encodeStrings(unlistedNames));
+    return runAndRollBack(
+            null, user, 0, cancellation, pipeline -> pipeline.executePipeline(List.of(lookup)))
+        .getFirst()
+        .getRows()
+        .stream()
+        .map(row -> ValueType.of(row.getString(0)))
+        .toList();
   }
 
   Catalog getCatalog() {

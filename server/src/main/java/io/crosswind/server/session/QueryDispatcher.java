@@ -251,7 +251,12 @@ public final class QueryDispatcher {
       boolean listsTables = CatalogRewriter.mayReadCatalog(authorized.query());
       return evaluator.startQuery(
           authorized,
-          listsTables ? temporaryTables.listDefinitions() : List.of(),
+          listsTables
+              ? temporaryTables.listDefinitions(
+                  evaluator.listMissingTypes(
+                      temporaryTables.listColumnTypes(), client.userName(), cancellation),
+                  "CREATE TABLE %s ()"::formatted)
+              : List.of(),
           config.get().limits().queryTimeoutMs(),
           cancellation);
     }

@@ -184,7 +184,12 @@ record TableEditor(
       @Nullable QueryContext likeContext) {
     List<Command> commands = new ArrayList<>(List.of(createDefinitionSettings()));
 
-    otherTables.listDefinitions().forEach(definition -> commands.add(Command.of(definition)));
+    // Unlike a table without columns, a sequence is an error in LIKE and INHERIT.
+    otherTables
+        .listDefinitions(
+            evaluator.listMissingTypes(otherTables.listColumnTypes(), user, cancellation),
+            "CREATE SEQUENCE %s"::formatted)
+        .forEach(definition -> commands.add(Command.of(definition)));
     commands.addAll(
         loadTable(table, TableEditor::formatValidatedConstraint, UnaryOperator.identity()));
     Catalog catalog = evaluator.getCatalog();

@@ -1,14 +1,17 @@
 package io.crosswind.server.session;
 
 import com.google.common.base.Ascii;
+import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.query.QueryContext;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,12 +49,27 @@ record TemporaryTables(Map<String, TemporaryTable> tablesByName) {
     return tablesByName.values().stream().mapToLong(TemporaryTable::countBytes).sum();
   }
 
-  /** Returns the statements after which the catalog lists the tables for every role. */
-  List<String> listDefinitions() {
+  List<ValueType> listColumnTypes() {
+    return tablesByName.values().stream()
+        .flatMap(table -> table.schema().columnTypes().stream())
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Returns the statements after which the catalog lists the tables for every role.
+   *
+   * @param placeholderFormatter returns the statement that occupies the quoted name of a table with
+   *     a column of one of {@code missingTypes}
+   */
+  List<String> listDefinitions(
+      List<ValueType> missingTypes, UnaryOperator<String> placeholderFormatter) {
     return tablesByName.values().stream()
         .flatMap(table ->
             Stream.concat(
-                table.schema().listStatements().stream(),
+                Collections.disjoint(table.schema().columnTypes(), missingTypes)
+                    ? table.schema().listStatements().stream()
+                    : Stream.of(placeholderFormatter.apply(table.getSqlName())),
                 Stream.of("GRANT ALL ON %s TO PUBLIC".formatted(table.getSqlName()))))
         .toList();
   }

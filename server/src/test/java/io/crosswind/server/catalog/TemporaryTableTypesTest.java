@@ -1,6 +1,7 @@
 package io.crosswind.server.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosswind.server.node.TestCluster;
@@ -9,12 +10,14 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** Temporary tables whose columns have the sources' types. */
@@ -90,6 +93,52 @@ class TemporaryTableTypesTest {
                   connection, "SELECT id, pallets, origin FROM renamed ORDER BY id"))
           .containsExactly("2|1|old", "4|2|NLRTM", "null|null|null");
     }
+  }
+
+  @Test
+  void tableWithAMissingTypeAffectsNoOtherStatement() throws SQLException {
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      copyAndDropSourceTable(statement, "phase");
+
+      statement.execute("CREATE TEMP TABLE other (id int)");
+      assertThat(
+              TestCluster.queryRows(
+                  connection,
+                  "SELECT relname FROM pg_class WHERE relpersistence = 't' AND relkind = 'r' ORDER BY 1"))
+          .containsExactly("other", "saved");
+      assertSqlState(statement, "ALTER TABLE other RENAME TO saved", "42P07");
+      assertSqlState(statement, "CREATE TEMP TABLE derived (note text, LIKE saved)", "42809");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the types of a source's readable columns are imported",
+      withExceptions = AssertionError.class)
+  void tableOutlivesTheLastSourceTableWithItsType() throws SQLException {
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      copyAndDropSourceTable(statement, "stage");
+
+      assertThatNoException()
+          .isThrownBy(() ->
+              assertThat(TestCluster.queryRows(connection, "TABLE saved")).containsExactly("new"));
+    }
+  }
+
+  /** Copies the only table with the new enum {@code typeName} to {@code saved}, and drops it. */
+  private static void copyAndDropSourceTable(Statement statement, String typeName)
+      throws SQLException {
+    server.executeScript(
+        "a",
+        "CREATE TYPE %1$s AS ENUM ('new'); CREATE TABLE %1$s_rows AS SELECT 'new'::%1$s"
+            .formatted(typeName));
+    node.awaitTable("a.%s_rows".formatted(typeName));
+    statement.execute("CREATE TEMP TABLE saved AS TABLE a.%s_rows".formatted(typeName));
+    server.executeScript(
+        "a", "DROP TABLE %1$s_rows; CREATE TABLE without_%1$s (id int)".formatted(typeName));
+    node.awaitTable("a.without_" + typeName);
   }
 
   private static void assertSqlState(Statement statement, String sql, String expectedState) {
