@@ -589,6 +589,30 @@ class CatalogServiceTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "an earlier version's cache has the multirange as another kind of type",
+      withExceptions = AssertionError.class)
+  void mergesAMultirangeWithTheOldCacheOfASourceThatIsDown() throws Exception {
+    for (String source : List.of("a", "b")) {
+      server.executeScript(
+          source,
+          "CREATE TYPE timerange AS RANGE (subtype = time); ALTER TABLE orders ADD hours timemultirange");
+    }
+    startNodes(createConfig("b", TABLES));
+    closeResources();
+    for (String node : List.of("n0", "n1")) {
+      try (var cacheFiles = Files.newDirectoryStream(directory.resolve(node), "b.v*.json")) {
+        for (Path file : cacheFiles) {
+          Files.writeString(file, Files.readString(file).replace("MULTIRANGE", "OPAQUE"));
+        }
+      }
+    }
+
+    assertThat(startNodes(createConfig("missing", TABLES)).getCatalog().unavailableTables())
+        .isEmpty();
+  }
+
+  @Test
   void restartedNodeKnowsSourcesThatAreDown() throws Exception {
     startNodes(createConfig("b", TABLES));
     closeResources();

@@ -305,8 +305,8 @@ final class SchemaQueries {
       """;
 
   /**
-   * The default of the domain {@code t} as a number, a boolean, or a string of its base type
-   * without the cast, since that type may have another name on a node.
+   * The default of the domain {@code t} as a number, a boolean, or NULL or a string of its base
+   * type without the cast, since that type may have another name on a node.
    */
   private static final String DOMAIN_DEFAULT =
       """
@@ -314,7 +314,8 @@ final class SchemaQueries {
           substring(sql FROM '^(?:[0-9.]+|true|false)$'),
           substring(sql FROM '^''(-?[0-9.]+)''::(?:integer|bigint|numeric)$'),
           CASE WHEN position(concat(' :consttype ', t.typbasetype, ' ') IN t.typdefaultbin::text) > 0
-            THEN substring(sql FROM '^(''(?:[^'']|'''')*'')::[^'':]+$') END) END, '%s')
+              AND substring(sql FROM '::([^'':]+)$') IN (format_type(t.typbasetype, -1), format_type(t.typbasetype, t.typtypmod))
+            THEN substring(sql FROM '^(NULL|''(?:[^'']|'''')*'')::[^'':]+$') END) END, '%s')
       FROM pg_get_expr(t.typdefaultbin, 0) AS sql WHERE sql IS NOT NULL\
       """
           .formatted(UserType.COMPUTED_DEFAULT);

@@ -1,0 +1,83 @@
+package io.crosswind.server.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crosswind.server.node.TestCluster;
+import io.crosswind.server.postgres.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Uses a source's types that are defined over other types. */
+class DerivedTypesTest {
+  private static TestPostgres server;
+  private static TestNode node;
+
+  @BeforeAll
+  static void startNode(@TempDir Path directory) throws IOException {
+    server = new TestPostgres(TestNode.openDirectory(directory).resolve("source"));
+    server.executeScript("postgres", "CREATE DATABASE a");
+    server.executeScript(
+        "a",
+        """
+        CREATE DOMAIN truncated AS varchar(9) DEFAULT 'abcdef'::varchar(3);
+        CREATE DOMAIN optional AS varchar(3) DEFAULT NULL; CREATE DOMAIN padded AS char(3) DEFAULT 'a';
+        CREATE DOMAIN duration AS interval(0) DEFAULT '1.6 s'; CREATE DOMAIN code AS text NOT NULL;
+        CREATE EXTENSION citext; CREATE TYPE namerange AS RANGE (subtype = citext);
+        CREATE TABLE items (t truncated, o optional, p padded, d duration, c code, names namemultirange);
+        INSERT INTO items (c, names) VALUES ('x', '{[a,c]}')
+        """);
+    node = new TestNode(directory.resolve("node"), server, List.of("a"), "");
+    node.awaitTable("a.items");
+  }
+
+  @AfterAll
+  static void stopNode() {
+    node.close();
+    server.close();
+  }
+
+  @Test
+  void usesConstantDefaultsOfTypesWithModifiers() throws SQLException {
+    assertThat(insertRow("o optional, p padded, d duration", "DEFAULT VALUES"))
+        .containsExactly("null|a  |00:00:02");
+  }
+
+  @Test
+  void refusesADefaultWhoseCastHasAnotherModifier() {
+    assertThatThrownBy(() -> insertRow("t truncated", "DEFAULT VALUES"))
+        .hasFieldOrPropertyWithValue("SQLState", "0A000");
+  }
+
+  @Test
+  @ExpectedToFail(value = "only whole columns are checked", withExceptions = AssertionError.class)
+  void refusesANullElementOfANotNullDomain() {
+    assertThatThrownBy(() -> insertRow("codes code[]", "VALUES ('{NULL}')"))
+        .hasFieldOrPropertyWithValue("SQLState", "23502");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a range whose operator class is not built in is imported as opaque",
+      withExceptions = AssertionError.class)
+  void multirangeOfAnExtensionTypeHasItsOperators() {
+    assertThat(node.query("SELECT c FROM a.items WHERE names @> 'B'::citext")).isEqualTo("x");
+  }
+
+  private static List<String> insertRow(String columns, String values) throws SQLException {
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE copy (%s)".formatted(columns));
+      statement.execute("INSERT INTO copy " + values);
+      return TestCluster.queryRows(connection, "TABLE copy");
+    }
+  }
+}
