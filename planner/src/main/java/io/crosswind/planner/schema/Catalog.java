@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param localProfile the private PostgreSQL that analyzes queries against this catalog; null
  *     before one holds it
  * @param pendingImports what the sources that have never been imported can still change
+ * @param viewColumns the columns of the views in the private PostgreSQL that holds this catalog
  */
 public record Catalog(
     long schemaVersion,
@@ -27,8 +28,33 @@ public record Catalog(
     List<String> collationDefinitions,
     Map<TableName, QueryError> unavailableTables,
     @Nullable SourceProfile localProfile,
-    PendingImports pendingImports) {
+    PendingImports pendingImports,
+    Map<TableName, List<Column>> viewColumns) {
   private static final Set<String> BYTE_ORDER_COLLATIONS = Set.of("C", "POSIX", "ucs_basic");
+
+  /** Creates a catalog without views. */
+  public Catalog(
+      long schemaVersion,
+      DatabaseLocale locale,
+      Map<TableName, LogicalTable> tables,
+      Map<String, SourceProfile> sources,
+      List<UserType> userTypes,
+      List<String> collationDefinitions,
+      Map<TableName, QueryError> unavailableTables,
+      @Nullable SourceProfile localProfile,
+      PendingImports pendingImports) {
+    this(
+        schemaVersion,
+        locale,
+        tables,
+        sources,
+        userTypes,
+        collationDefinitions,
+        unavailableTables,
+        localProfile,
+        pendingImports,
+        Map.of());
+  }
 
   /** Creates a catalog that no private PostgreSQL holds yet. */
   public Catalog(
@@ -62,7 +88,22 @@ public record Catalog(
         collationDefinitions,
         unavailableTables,
         localProfile,
-        pendingImports);
+        pendingImports,
+        viewColumns);
+  }
+
+  public Catalog withViewColumns(Map<TableName, List<Column>> newViewColumns) {
+    return new Catalog(
+        schemaVersion,
+        locale,
+        tables,
+        sources,
+        userTypes,
+        collationDefinitions,
+        unavailableTables,
+        localProfile,
+        pendingImports,
+        newViewColumns);
   }
 
   /** Returns the definitions that this catalog assumes for tables that {@code source} has. */

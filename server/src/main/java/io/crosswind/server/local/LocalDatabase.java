@@ -117,7 +117,10 @@ public final class LocalDatabase implements AutoCloseable {
       analyzer = new QueryAnalyzer(server, new BuiltInFunctions(server));
       installer = new SchemaInstaller(server, analyzer, SessionSettings.createDefault(timeZone));
       readerRoles = new ReaderRoles(server);
-      schema = installer.installSchema(LocalProfiles.applyProfile(catalog, profile), views);
+      schema =
+          installer
+              .installSchema(LocalProfiles.applyProfile(catalog, profile), views)
+              .withViewColumns();
       installer.updateRowCounts(catalog);
       analyses = new AnalysisCache(analyzer, new LiteralConverter(server));
     }
@@ -125,7 +128,10 @@ public final class LocalDatabase implements AutoCloseable {
     void changeSchema(Catalog catalog, List<ViewDefinition> views) {
       analyzer.clearLookups();
       readerRoles.clearRoles();
-      schema = installer.installSchema(LocalProfiles.applyProfile(catalog, profile), views);
+      schema =
+          installer
+              .installSchema(LocalProfiles.applyProfile(catalog, profile), views)
+              .withViewColumns();
       installer.updateRowCounts(catalog);
       analyses = new AnalysisCache(analyzer, new LiteralConverter(server));
     }

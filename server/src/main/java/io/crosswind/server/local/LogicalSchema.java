@@ -4,11 +4,13 @@ import com.google.common.collect.ImmutableSet;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.lexer.SearchPaths;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.NamedRelation;
 import io.crosswind.server.query.ViewDefinition;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,7 +39,23 @@ record LogicalSchema(
 
   record View(ViewDefinition definition, AnalyzedQuery query) {}
 
+  /** Returns a copy whose catalog has the columns of {@link #views}. */
+  LogicalSchema withViewColumns() {
+    Map<TableName, List<Column>> viewColumns = new HashMap<>();
+    views.forEach((name, view) ->
+        viewColumns.put(
+            name,
+            view.query().columns().stream()
+                .map(column -> new Column(column.name(), column.type(), false))
+                .toList()));
+    return replaceCatalog(catalog.withViewColumns(viewColumns));
+  }
+
   LogicalSchema withCatalog(Catalog newCatalog) {
+    return replaceCatalog(newCatalog.withViewColumns(catalog.viewColumns()));
+  }
+
+  private LogicalSchema replaceCatalog(Catalog newCatalog) {
     return new LogicalSchema(newCatalog, relationNames, views, missingRelations, inexactConstructs);
   }
 

@@ -27,29 +27,33 @@ import org.jspecify.annotations.Nullable;
  * @param collationDefinitions likewise
  * @param libraryVersions those of the private PostgreSQL of the coordinator; empty if {@code
  *     locale} is null
+ * @param rowTypes those of the tables and views whose whole rows such a stage uses
  */
 public record StageAssumptions(
     SourceProfile.@Nullable Identity sourceIdentity,
     @Nullable DatabaseLocale locale,
     List<UserType> types,
     List<String> collationDefinitions,
-    String libraryVersions) {
+    String libraryVersions,
+    List<RowType> rowTypes) {
 
   public static StageAssumptions create(Stage stage, Catalog catalog) {
     if (stage.site() instanceof Site.Server server) {
       SourceProfile profile = catalog.sources().get(server.source());
       return new StageAssumptions(
-          profile == null ? null : profile.identity(), null, List.of(), List.of(), "");
+          profile == null ? null : profile.identity(), null, List.of(), List.of(), "", List.of());
     }
     if (!(stage.operation() instanceof Operation.LocalSql
         || stage.operation() instanceof Operation.Evaluate)) {
-      return new StageAssumptions(null, null, List.of(), List.of(), "");
+      return new StageAssumptions(null, null, List.of(), List.of(), "", List.of());
     }
+    String stageText = stage.operation() + " " + stage.inputs();
+    List<RowType> rowTypes = RowType.listUsedTypes(stageText, catalog);
     if (catalog.userTypes().isEmpty() && catalog.collationDefinitions().isEmpty()) {
       return new StageAssumptions(
-          null, catalog.locale(), List.of(), List.of(), describeLibraries(catalog));
+          null, catalog.locale(), List.of(), List.of(), describeLibraries(catalog), rowTypes);
     }
-    var usedText = new StringBuilder(removeQuotes(stage.operation() + " " + stage.inputs()));
+    var usedText = new StringBuilder(removeQuotes(stageText));
     List<UserType> types = new ArrayList<>();
     for (UserType type : catalog.userTypes().reversed()) {
       if (containsName(usedText, type.name())) {
@@ -65,7 +69,7 @@ public record StageAssumptions(
                     definition.substring("CREATE COLLATION ".length(), definition.indexOf(" ("))))
             .toList();
     return new StageAssumptions(
-        null, catalog.locale(), types, collations, describeLibraries(catalog));
+        null, catalog.locale(), types, collations, describeLibraries(catalog), rowTypes);
   }
 
   /** Throws an error that makes the coordinator plan again, unless this node agrees. */
@@ -99,6 +103,13 @@ public record StageAssumptions(
         throw createError(
             site,
             "another definition of type %s than the query's coordinator".formatted(type.name()));
+      }
+    }
+    for (RowType type : rowTypes) {
+      if (RowType.findType(type.relation(), installed).filter(type::equals).isEmpty()) {
+        throw createError(
+            site,
+            "other columns in relation %s than the query's plan".formatted(type.relation().name()));
       }
     }
     if (!installed.collationDefinitions().containsAll(collationDefinitions)) {

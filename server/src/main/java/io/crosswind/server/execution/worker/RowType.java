@@ -1,0 +1,67 @@
+package io.crosswind.server.execution.worker;
+
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.TableName;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The type of a whole row of a table or view. The private PostgreSQL resolves it by name when a
+ * stage runs.
+ *
+ * @param columns the name and type of each column, in order
+ */
+public record RowType(TableName relation, List<String> columns) {
+  /** The planner appends such columns to a query's own catalog. */
+  private static final String COMPUTED_COLUMN_PREFIX = "computed#";
+
+  private static final String IDENTIFIER = "((?:\"[^\"]*+\")++|[a-z_][a-z0-9_]*+)";
+
+  /** A qualified name in a cast, or in the text of a {@code ValueType}. */
+  private static final Pattern TYPE_NAME =
+      Pattern.compile("(?:::| AS |\\[name=)(?=%1$s\\.%1$s)".formatted(IDENTIFIER));
+
+  /** Returns the row types that {@code stageText} names, and those of their columns. */
+  static List<RowType> listUsedTypes(String stageText, Catalog catalog) {
+    Set<RowType> types = new LinkedHashSet<>();
+    collectTypes(stageText, catalog, types);
+    return List.copyOf(types);
+  }
+
+  static Optional<RowType> findType(TableName relation, Catalog catalog) {
+    return Optional.ofNullable(catalog.tables().get(relation))
+        .map(LogicalTable::columns)
+        .or(() -> Optional.ofNullable(catalog.viewColumns().get(relation)))
+        .map(columns ->
+            new RowType(
+                relation,
+                columns.stream()
+                    .filter(column -> !column.name().startsWith(COMPUTED_COLUMN_PREFIX))
+                    .map(column -> column.name() + "::" + column.type().name())
+                    .toList()));
+  }
+
+  private static void collectTypes(String text, Catalog catalog, Set<RowType> types) {
+    Matcher name = TYPE_NAME.matcher(text);
+    while (name.find()) {
+      Optional<RowType> type =
+          findType(
+              new TableName(unquoteIdentifier(name.group(1)), unquoteIdentifier(name.group(2))),
+              catalog);
+      if (type.isPresent() && types.add(type.get())) {
+        type.get().columns().forEach(column -> collectTypes(column, catalog, types));
+      }
+    }
+  }
+
+  private static String unquoteIdentifier(String identifier) {
+    return identifier.startsWith("\"")
+        ? identifier.substring(1, identifier.length() - 1).replace("\"\"", "\"")
+        : identifier;
+  }
+}
