@@ -15,5 +15,6 @@ been released", and logged nothing for 16 s more while other queries finished.
 **Cause.** Unknown.
 
 **Attempts.** On the same schema, 200 executions with these settings on 8 connections took at most 5.1 s, and 900 with other plan seeds on 10 connections at most 4.1 s.
+Three more runs of the seed's first 40 queries on new nodes had no timeout.
 
 **Test.** None, since it has not been reproduced.

@@ -87,3 +87,14 @@ Each seed ran once, with all five plans for each query, on five cores that build
 
 The 74 other queries were skipped because the reference failed (63), took over 250 ms (8) or returned over 30,000 rows (3).
 An independent test of the same commit found exactness-30 to exactness-34, which none of these runs showed.
+
+Four more runs tried to repeat the timeout, and none did:
+
+| Seed | Run | Executions | Differences |
+|---|---|---|---|
+| 9005 | Its first 40 queries, three times | 570 | 0 |
+| 9007 | general, same, single_node, 1,200 queries, `--variant forced_switches` | 1,182 | 1, in rows |
+
+In that difference the reference is wrong. For `(SELECT x AS c0, 0 AS c1, x AS c3 FROM t) a GROUP BY GROUPING SETS (c1, c3, c0, ())`, PostgreSQL 15.18 returns
+`trim_scale(c3)` and `trim_scale(c0)` in the same row. On a table of one row, 15.18 with `OFFSET 0` and 18.6 return NULL for one of them, as Crosswind did. A plan that
+sends the whole query to a version 15 source may return that answer too; this was not tried. The generator still produces such queries.
