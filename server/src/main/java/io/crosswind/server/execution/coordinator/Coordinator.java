@@ -1,6 +1,7 @@
 package io.crosswind.server.execution.coordinator;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.cost.QueryEstimate;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -30,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,8 @@ public final class Coordinator implements QueryService, AutoCloseable {
   private static final Duration MAX_WARM_UP_DELAY = Duration.ofMinutes(2);
 
   private final CoordinatorServices services;
+  private final SlowStart slowStart =
+      new SlowStart(Math.max(2, Runtime.getRuntime().availableProcessors()));
   private final LinkBacklogReporter linkReporter;
   private final ReportRouter reportRouter;
   private final QueryDirectory directory;
@@ -250,9 +254,51 @@ public final class Coordinator implements QueryService, AutoCloseable {
       @Nullable String idempotencyKey,
       CancellationToken cancellation) {
     Instant now = Instant.ofEpochMilli(System.currentTimeMillis());
-    PlannedQuery query;
-    List<PinnedTable> pinnedTables;
-    Reservation reservation;
+    PlannedQuery query = planSubmission(request, now, cancellation);
+    SlowStart.Permit permit =
+        request.options().isPlanForced()
+            ? null
+            : slowStart
+                .requestPermit(
+                    query.plan(), () -> Fingerprints.hashRelation(request.query().relation()))
+                .orElse(null);
+    if (permit == null) {
+      return admitSubmission(query, now, isStored, idempotencyKey);
+    }
+    Submission submission = null;
+    try {
+      if (!permit.getGrant().isDone()) {
+        awaitPermit(permit, request, cancellation);
+        query = planSubmission(request, now, cancellation);
+        permit.endSlowStartIfWaiting();
+      }
+      submission = admitSubmission(query, now, isStored, idempotencyKey);
+      var _ = submission.attempt().requireLearning().thenAccept(permit::release);
+      return submission;
+    } finally {
+      if (submission == null) {
+        permit.release(/* hasSucceeded= */ false);
+      }
+    }
+  }
+
+  /** Waits for at most half of {@code max_queue_ms}, and not beyond the query's timeout. */
+  private void awaitPermit(
+      SlowStart.Permit permit, QueryRequest request, CancellationToken cancellation) {
+    long timeoutMillis =
+        Math.min(SlowStart.MAX_WAIT_MILLIS, services.config().get().limits().maxQueueMs() / 2);
+    if (request.timeoutMillis() > 0) {
+      timeoutMillis = Math.min(timeoutMillis, request.timeoutMillis());
+    }
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.receivedNanos());
+    cancellation.await(
+        permit
+            .getGrant()
+            .completeOnTimeout(false, timeoutMillis - elapsedMillis, TimeUnit.MILLISECONDS));
+  }
+
+  private PlannedQuery planSubmission(
+      QueryRequest request, Instant now, CancellationToken cancellation) {
     try {
       findUnavailabilityReason()
           .ifPresent(reason -> {
@@ -261,13 +307,23 @@ public final class Coordinator implements QueryService, AutoCloseable {
                     SqlState.CANNOT_CONNECT_NOW, reason, UNAVAILABLE_RETRY_MILLIS));
           });
 
-      query =
-          PlannedQuery.planWhenReachable(() ->
-              services
-                  .admission()
-                  .runPlanning(
-                      request.user(),
-                      () -> PlannedQuery.planQuery(request, now, services, cancellation)));
+      return PlannedQuery.planWhenReachable(() ->
+          services
+              .admission()
+              .runPlanning(
+                  request.user(),
+                  () -> PlannedQuery.planQuery(request, now, services, cancellation)));
+    } catch (QueryException failure) {
+      throw countRefusal(failure);
+    }
+  }
+
+  private Submission admitSubmission(
+      PlannedQuery query, Instant now, boolean isStored, @Nullable String idempotencyKey) {
+    QueryRequest request = query.request();
+    List<PinnedTable> pinnedTables;
+    Reservation reservation;
+    try {
       checkEstimate(query, isStored);
       pinnedTables = isStored ? services.catalogService().pinTables(request.query()) : List.of();
       reservation = services.admission().admitQuery(request.user(), query.plan(), isStored);

@@ -189,10 +189,10 @@ final class Execution {
   }
 
   /** To be called once, after the last reports. */
-  void recordWork() {
+  void recordWork(boolean isRequired) {
     Runnable learning;
     synchronized (this) {
-      learning = reviewer.prepareLearning();
+      learning = reviewer.prepareLearning(isRequired);
     }
     learning.run();
   }

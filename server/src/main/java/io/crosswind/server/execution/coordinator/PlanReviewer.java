@@ -4,6 +4,7 @@ import io.crosswind.planner.adaptive.PlanSwitch;
 import io.crosswind.planner.adaptive.Replanner;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
@@ -13,8 +14,10 @@ import io.crosswind.planner.request.PlannerOptions;
 import io.crosswind.server.execution.coordinator.PlanningGate.ReviewPurpose;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Timer;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Gives an execution's {@link Replanner} its clock, its observations and a core. Not thread-safe.
@@ -65,10 +68,10 @@ final class PlanReviewer {
   }
 
   /**
-   * Returns a task that teaches the work model what the stages have shown, unless planning needs
-   * the cores or the plan was forced.
+   * Returns a task that teaches the work model what the stages have shown, unless the plan was
+   * forced. Unless {@code isRequired}, it is skipped while planning needs the cores.
    */
-  Runnable prepareLearning() {
+  Runnable prepareLearning(boolean isRequired) {
     Plan plan = runningPlan.getPlan();
     ExecutionProgress progress = graph.getProgress(System.nanoTime());
     PlannerOptions options = query.request().options();
@@ -83,17 +86,19 @@ final class PlanReviewer {
         if (options.isPlanForced()) {
           return;
         }
-        PlanningGate.tryRunReview(
-                ReviewPurpose.LEARNING,
-                () ->
-                    Optional.of(
-                        query
-                            .planSpace()
-                            .measureWork(
-                                plan,
-                                services.telemetry().getCostModel(),
-                                progress,
-                                query.random())))
+        Supplier<Optional<List<WorkModel.Sample>>> measurement =
+            () ->
+                Optional.of(
+                    query
+                        .planSpace()
+                        .measureWork(
+                            plan,
+                            services.telemetry().getCostModel(),
+                            progress,
+                            isRequired ? () -> 0 : query.random()));
+        (isRequired
+                ? measurement.get()
+                : PlanningGate.tryRunReview(ReviewPurpose.LEARNING, measurement))
             .ifPresent(services.telemetry()::recordWork);
       } catch (QueryException noPlan) {
         // A source has become unreachable, and its stages' times would mislead anyway.

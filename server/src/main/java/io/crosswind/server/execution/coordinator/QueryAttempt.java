@@ -65,6 +65,8 @@ final class QueryAttempt {
   private volatile long rowCount;
   private boolean hasLostNode;
   private volatile boolean hasClientPaused;
+  private final CompletableFuture<Boolean> learning = new CompletableFuture<>();
+  private volatile boolean isLearningRequired;
   private volatile boolean isOutcomeCommitted;
   private volatile @Nullable Long deliveryMillis;
   private volatile @Nullable Outcome outcome;
@@ -268,6 +270,7 @@ final class QueryAttempt {
   void discard(QueryError reason) {
     if (setOutcome(QueryState.FAILED, reason)) {
       publication.complete(getReport());
+      learning.complete(false);
     }
   }
 
@@ -367,9 +370,22 @@ final class QueryAttempt {
                         isOutcomeCommitted = Boolean.TRUE.equals(isAccepted);
                         publication.complete(report);
                       });
-              execution.recordWork();
+              try {
+                execution.recordWork(isLearningRequired);
+              } finally {
+                learning.complete(state == QueryState.SUCCEEDED);
+              }
             },
             Thread::startVirtualThread);
+  }
+
+  /**
+   * Makes this attempt teach the work model even on busy cores. The result completes after that,
+   * with whether the attempt has succeeded.
+   */
+  CompletableFuture<Boolean> requireLearning() {
+    isLearningRequired = true;
+    return learning;
   }
 
   private synchronized boolean setOutcome(QueryState state, @Nullable QueryError error) {
