@@ -6,9 +6,8 @@
 
 **Cause.** Imported types were renumbered when the saved views changed, and temporary tables and views refer to types by name.
 
-**Fix.** The attempt was undone: saved views no longer affect the names of types. Names also shift when the first source stops using its type, which gave the same wrong order. A temporary table now
-records the order of its enums, and fails with 55000 if their names stand for another. A saved view that names such a type is not checked.
+**Fix.** The attempt was undone: saved views no longer affect the names of types. Names also shift when the first source stops using its type, which gave the same wrong order. [clients-70](bug-clients-70.md) has the check for that.
 
-**Test.** `ImportedTypesTest.droppingAViewRenamesNoType`, which failed without the fix, and `temporaryTableIsNotSortedByAnotherEnumThatTakesItsTypeName`.
+**Test.** `ImportedTypesTest.droppingAViewRenamesNoType`, which failed without the fix, `temporaryTableIsNotSortedByAnotherEnumThatTakesItsTypeName`, `savedViewIsNotSortedByAnotherEnumThatTakesItsTypeName` and `savedViewIsNotRoundedByAnotherDomainThatTakesItsTypeName`.
 
 **Cost.** clients-47 is open again.

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that Raft replicates: the queries within the retention time, gateways and views. */
 final class ClusterState implements ReplicatedState {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   /** Far more transactions than commit while one node repeats a command. */
   private static final int MAX_VIEW_OUTCOME_COUNT = 50_000;

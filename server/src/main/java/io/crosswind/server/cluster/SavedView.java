@@ -1,6 +1,7 @@
 package io.crosswind.server.cluster;
 
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.query.TypeBinding;
 import io.crosswind.server.query.ViewDefinition;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,8 @@ public record SavedView(
     @Nullable SessionSettings settings,
     Map<String, String> enumLabels,
     ViewDefinition.@Nullable Origin origin,
-    Map<String, List<String>> attributeNames) {
+    Map<String, List<String>> attributeNames,
+    List<TypeBinding> typeBindings) {
   /** The expected version of a view that must not exist. */
   public static final long ABSENT_VERSION = -1;
 
@@ -50,7 +52,8 @@ public record SavedView(
         definition.settings(),
         definition.enumLabels(),
         definition.origin(),
-        definition.attributeNames());
+        definition.attributeNames(),
+        definition.typeBindings());
   }
 
   public SavedView withVersion(long newVersion) {
@@ -58,7 +61,8 @@ public record SavedView(
   }
 
   public ViewDefinition toDefinition() {
-    return new ViewDefinition(name, sql, inputs, settings, enumLabels, origin, attributeNames);
+    return new ViewDefinition(
+        name, sql, inputs, settings, enumLabels, origin, attributeNames, typeBindings);
   }
 
   /** Counts the text of the definition. */
@@ -73,6 +77,7 @@ public record SavedView(
                 attributeNames.values().stream().flatMap(List::stream))
             .mapToLong(String::length)
             .sum()
+        + typeBindings.stream().mapToLong(TypeBinding::countCharacters).sum()
         + enumLabels.entrySet().stream()
             .mapToLong(label -> label.getKey().length() + label.getValue().length())
             .sum();

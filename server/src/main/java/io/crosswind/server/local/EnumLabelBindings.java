@@ -1,7 +1,6 @@
 package io.crosswind.server.local;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
@@ -14,7 +13,6 @@ import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.ViewDefinition;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,9 +24,6 @@ import java.util.stream.Stream;
 public final class EnumLabelBindings {
   /** Array, range and composite literals escape with these characters. */
   private static final CharMatcher ESCAPE_CHARACTERS = CharMatcher.anyOf("\"\\");
-
-  /** No label can contain it. */
-  private static final String LABEL_SEPARATOR = "\0";
 
   /** The types that a subquery returns, and the types that those consist of. */
   private static final String TYPES_SQL =
@@ -73,10 +68,7 @@ public final class EnumLabelBindings {
     return labelsById;
   }
 
-  /**
-   * Returns, by ID, all labels of the enums in the definition of the table {@code quotedName}, and
-   * by each enum's name its labels in order.
-   */
+  /** Returns, by ID, all labels of the enums in the definition of the table {@code quotedName}. */
   public static Map<String, String> readTableLabels(
       PipelineExecutor pipeline, String quotedName, Catalog catalog) {
     List<CommandResult.Row> typeRows =
@@ -84,11 +76,7 @@ public final class EnumLabelBindings {
             .executePipeline(List.of(Command.of(TABLE_TYPES_SQL, quotedName)))
             .getFirst()
             .getRows();
-    Map<String, String> labels = collectLabels(typeRows, catalog);
-    selectTypes(typeRows, catalog)
-        .filter(type -> !type.labels().isEmpty())
-        .forEach(type -> labels.put(type.name(), String.join(LABEL_SEPARATOR, type.labels())));
-    return labels;
+    return collectLabels(typeRows, catalog);
   }
 
   /** Throws SQLSTATE 55000 if a label of {@code view} was renamed, and another has its name. */
@@ -98,28 +86,12 @@ public final class EnumLabelBindings {
 
   /**
    * Throws SQLSTATE 55000 if a label of {@code table} was renamed, and another has its name, or if
-   * the name of one of its enums now stands for an enum with another order.
+   * the name of one of its types now stands for another.
    */
   public static void checkLabels(QueryContext.TableDefinition table, Catalog catalog) {
     String hint = "drop temporary table \"%s\" and create it again".formatted(table.name());
     checkLabels(table.enumLabels(), catalog, hint);
-    for (UserType type : catalog.userTypes()) {
-      String savedText = table.enumLabels().get(type.name());
-      if (savedText != null
-          && !hasSameOrder(Splitter.on(LABEL_SEPARATOR).splitToList(savedText), type.labels())) {
-        throw new QueryException(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "enum %s has its labels in another order now; %s".formatted(type.name(), hint));
-      }
-    }
-  }
-
-  /** Compares the labels that both lists have. */
-  private static boolean hasSameOrder(List<String> first, List<String> second) {
-    return first.stream()
-        .filter(Set.copyOf(second)::contains)
-        .toList()
-        .equals(second.stream().filter(Set.copyOf(first)::contains).toList());
+    TypeBindings.checkBindings(table.typeBindings(), catalog, hint);
   }
 
   private static void checkLabels(Map<String, String> savedLabels, Catalog catalog, String hint) {

@@ -244,6 +244,7 @@ final class SchemaInstaller {
         || !previous.definition().equals(definition)) {
       editor.createOrReplaceView(definition.name(), List.of(), sql, settings);
     }
+    TypeBindings.checkView(editor, definition, sql, schema.catalog());
     long oid =
         editor
             .queryCatalog("SELECT to_regclass($1)::oid", SqlText.quoteTableName(name))

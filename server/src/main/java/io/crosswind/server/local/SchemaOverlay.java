@@ -289,6 +289,7 @@ final class SchemaOverlay {
       EnumLabelBindings.checkLabels(view, schema.catalog());
       String sql = editor.adaptToInputs(view);
       editor.createOrReplaceView(view.name(), List.of(), sql, editor.getSettings(view));
+      TypeBindings.checkView(editor, view, sql, schema.catalog());
       registerRelation(name);
       createdViews.put(name, new CreatedView(view, sql));
     } catch (QueryException failure) {

@@ -158,7 +158,7 @@ final class TypeInstaller {
     return script.toString();
   }
 
-  private static Map<String, UserType> mapObjects(Catalog catalog) {
+  static Map<String, UserType> mapObjects(Catalog catalog) {
     Map<String, UserType> objects = new LinkedHashMap<>();
     for (String definition : catalog.collationDefinitions()) {
       String name = findName(definition.substring(COLLATION_PREFIX.length())).group();

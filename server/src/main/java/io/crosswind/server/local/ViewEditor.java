@@ -167,7 +167,8 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
         settings,
         deparsed.enumLabels(),
         null,
-        deparsed.attributeNames());
+        deparsed.attributeNames(),
+        deparsed.typeBindings());
   }
 
   /** Returns the existing view {@code name} with its current inputs and enum labels. */
@@ -181,7 +182,8 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
         null,
         EnumLabelBindings.readViewLabels(this, quotedName, deparsedSql, catalog),
         origin,
-        AttributeBindings.readViewAttributes(connection::executePipeline, quotedName));
+        AttributeBindings.readViewAttributes(connection::executePipeline, quotedName),
+        TypeBindings.readViewBindings(this, name, deparsedSql, catalog));
   }
 
   /**

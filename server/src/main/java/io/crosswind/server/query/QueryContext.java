@@ -58,8 +58,8 @@ public record QueryContext(
 
   /**
    * A temporary table. Each of {@code types} includes its COLLATE clause. {@code enumLabels} has,
-   * by ID and by enum, the labels that its enums had when it was last defined, and {@code
-   * attributeNames} the attributes of its composite types.
+   * by ID, the labels that its enums had when it was last defined, and {@code attributeNames} the
+   * attributes of its composite types.
    */
   public record TableDefinition(
       String name,
@@ -67,7 +67,8 @@ public record QueryContext(
       List<String> types,
       List<String> primaryKey,
       Map<String, String> enumLabels,
-      Map<String, List<String>> attributeNames) {
+      Map<String, List<String>> attributeNames,
+      List<TypeBinding> typeBindings) {
     /**
      * Returns a query for rows that are passed as one text array parameter for each of {@code
      * types}.

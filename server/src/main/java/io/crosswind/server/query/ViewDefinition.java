@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param enumLabels by ID, the enum labels that {@code sql} named when it was saved
  * @param origin the client's text, if {@code sql} is deparsed and 0.2.0 did not save it
  * @param attributeNames by composite type, its attributes when {@code sql} was saved
+ * @param typeBindings the imported types and collations that {@code sql} used when it was saved
  */
 public record ViewDefinition(
     String name,
@@ -23,7 +24,8 @@ public record ViewDefinition(
     @Nullable SessionSettings settings,
     Map<String, String> enumLabels,
     @Nullable Origin origin,
-    Map<String, List<String>> attributeNames) {
+    Map<String, List<String>> attributeNames,
+    List<TypeBinding> typeBindings) {
   /** A relation, the names of its columns in their order, and the types of those that are read. */
   public record Input(TableName name, List<String> columns, Map<String, String> readTypes) {}
 
@@ -31,6 +33,6 @@ public record ViewDefinition(
   public record Origin(String sql, List<String> columns, SessionSettings settings) {}
 
   public ViewDefinition(String name, String sql) {
-    this(name, sql, List.of(), null, Map.of(), null, Map.of());
+    this(name, sql, List.of(), null, Map.of(), null, Map.of(), List.of());
   }
 }

@@ -10,6 +10,7 @@ import io.crosswind.server.local.AttributeBindings;
 import io.crosswind.server.local.EnumLabelBindings;
 import io.crosswind.server.local.LocalSettings;
 import io.crosswind.server.local.PipelineExecutor;
+import io.crosswind.server.local.TypeBindings;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.query.QueryContext;
@@ -85,7 +86,8 @@ record TemporaryTableSchema(
 
   static TemporaryTableSchema createUndefined(String name) {
     return new TemporaryTableSchema(
-        new QueryContext.TableDefinition(name, List.of(), List.of(), List.of(), Map.of(), Map.of()),
+        new QueryContext.TableDefinition(
+            name, List.of(), List.of(), List.of(), Map.of(), Map.of(), List.of()),
         List.of(),
         List.of(),
         List.of(),
@@ -132,7 +134,8 @@ record TemporaryTableSchema(
             listValues(columns, 1),
             listFlaggedColumns(columns, 4),
             EnumLabelBindings.readTableLabels(pipeline, table, catalog),
-            AttributeBindings.readTableAttributes(pipeline, table)),
+            AttributeBindings.readTableAttributes(pipeline, table),
+            TypeBindings.readTableBindings(pipeline, table, catalog)),
         listValues(columns, 6).stream().map(ValueType::of).toList(),
         creationStatements,
         listValues(results.get(2).getRows(), 0),
@@ -157,7 +160,8 @@ record TemporaryTableSchema(
             definition.types(),
             definition.primaryKey(),
             labels,
-            definition.attributeNames()),
+            definition.attributeNames(),
+            definition.typeBindings()),
         columnTypes,
         creationStatements,
         constraintStatements,

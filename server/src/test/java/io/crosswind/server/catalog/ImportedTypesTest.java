@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
@@ -98,6 +100,108 @@ class ImportedTypesTest {
       assertSqlState(statement, "SELECT max(level) FROM copy", "55000");
       assertSqlState(statement, "DELETE FROM copy WHERE level > 'low'", "55000");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a temporary table is refused once the other enum has taken its type's name",
+      withExceptions = SQLException.class)
+  void temporaryTableKeepsItsEnumWhenItsSourceNoLongerUsesIt() throws SQLException {
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      createOpposedEnums(statement, "intensity");
+      server.executeScript("a", "DROP TABLE intensity_levels; CREATE TABLE without_intensity ()");
+      node.awaitTable("a.without_intensity");
+
+      assertThat(TestCluster.queryRows(connection, "SELECT max(level) FROM copy"))
+          .containsExactly("high");
+    }
+  }
+
+  @Test
+  void savedViewIsNotSortedByAnotherEnumThatTakesItsTypeName() throws SQLException {
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      createOpposedEnums(statement, "impact");
+      statement.execute("CREATE VIEW impact_order AS SELECT 'low'::impact < 'high' AS is_less");
+      server.executeScript(
+          "a", "ALTER TYPE impact ADD VALUE 'medium' AFTER 'low'; CREATE TABLE with_medium ()");
+      node.awaitTable("a.with_medium");
+      assertThat(node.query("SELECT is_less::text FROM impact_order")).isEqualTo("true");
+
+      server.executeScript("a", "DROP TABLE impact_levels; CREATE TABLE without_impact ()");
+      node.awaitTable("a.without_impact");
+      assertThat(node.query("SELECT is_less::text FROM impact_order"))
+          .contains("another source; replace the view");
+
+      statement.execute(
+          "CREATE OR REPLACE VIEW impact_order AS SELECT 'low'::impact < 'high' AS is_less");
+      assertThat(node.query("SELECT is_less::text FROM impact_order")).isEqualTo("false");
+    }
+  }
+
+  @Test
+  void savedViewIsNotRoundedByAnotherDomainThatTakesItsTypeName() throws SQLException {
+    String script = "CREATE DOMAIN fee AS numeric(9, %d); CREATE TABLE fees (fee fee)";
+    server.executeScript("a", script.formatted(2));
+    server.executeScript("b", script.formatted(0));
+    node.awaitTable("a.fees");
+    node.awaitTable("b.fees");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE VIEW base_fee AS SELECT 1.25::fee::text AS amount");
+    }
+    server.executeScript("a", "DROP TABLE fees; CREATE TABLE without_fees ()");
+    node.awaitTable("a.without_fees");
+
+    assertThat(node.query("TABLE base_fee")).containsAnyOf("1.25", "replace the view");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          weight  | DOMAIN %s AS numeric(9, 3)   | DOMAIN %s AS numeric(9, 0)   | 1.499::%s
+          parcel  | TYPE %s AS (x numeric(9, 3)) | TYPE %s AS (x numeric(9, 0)) | '(1.499)'::%s
+          tier    | TYPE %s AS ENUM ('b', 'a')   | DOMAIN %s AS text            | 'a'::%s
+          channel | TYPE %s AS ENUM ('a', 'b')   | TYPE %s AS ENUM ('a', 'c')   | 'a'::%s
+          sorting | COLLATION %s (LOCALE = 'C')  | COLLATION %s (PROVIDER = icu, LOCALE = 'en') | text 'a' COLLATE %s
+          """)
+  void nameThatAnEarlierSourceTakesIsRefused(
+      String name, String definition, String otherDefinition, String value) throws SQLException {
+    String select = "SELECT %s AS value".formatted(value.formatted(name));
+    String script = "CREATE %s; CREATE TABLE %s_rows AS %s";
+    server.executeScript("b", script.formatted(definition.formatted(name), name, select));
+    node.awaitTable("b.%s_rows".formatted(name));
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE copy AS TABLE b.%s_rows".formatted(name));
+      statement.execute("CREATE VIEW %s_view AS %s".formatted(name, select));
+      server.executeScript("a", script.formatted(otherDefinition.formatted(name), name, select));
+      node.awaitTable("a.%s_rows".formatted(name));
+
+      assertSqlState(statement, "TABLE copy", "55000");
+      assertSqlState(statement, "DELETE FROM copy WHERE false", "55000");
+      assertThat(node.query("TABLE %s_view".formatted(name))).contains("replace the view");
+    }
+  }
+
+  @Test
+  void savedViewFollowsItsColumnWhoseTypeGetsAnotherName() throws SQLException {
+    String script =
+        "CREATE TYPE risk AS ENUM (%s); CREATE TABLE risks AS SELECT unnest(enum_range(NULL::risk)) AS risk";
+    server.executeScript("b", script.formatted("'low', 'high'"));
+    node.awaitTable("b.risks");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE VIEW high_risks AS SELECT * FROM b.risks WHERE risk > 'low'");
+    }
+    server.executeScript("a", script.formatted("'high', 'low'"));
+    node.awaitTable("a.risks");
+
+    assertThat(node.query("TABLE high_risks")).isEqualTo("high");
   }
 
   @Test

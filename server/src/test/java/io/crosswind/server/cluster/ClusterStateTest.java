@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,22 @@ class ClusterStateTest {
   @AfterEach
   void deleteDirectory() throws IOException {
     MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  @Test
+  void readsViewFromSnapshotOfFormatVersion3() throws IOException {
+    byte[] snapshot =
+        Base64.getDecoder()
+            .decode(
+                "AAAARgAIBhscKwgCEwoGcGhhc2VzEgNhbmEaGlNFTEVDVCAnbmV3Jzo6cHVibGljLnBoYXNlIA5DCgVjcm0uMRIDbmV3RBQYDiw=");
+    ClusterState state = createState();
+
+    state.readSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot)));
+
+    SavedView view = copyThroughSnapshot(state).getViews().views().getFirst();
+    assertThat(view.sql()).isEqualTo("SELECT 'new'::public.phase");
+    assertThat(view.enumLabels()).isEqualTo(Map.of("crm.1", "new"));
+    assertThat(view.typeBindings()).isEmpty();
   }
 
   @Property(tries = 200, seed = "1")

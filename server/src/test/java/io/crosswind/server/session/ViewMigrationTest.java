@@ -126,7 +126,8 @@ class ViewMigrationTest {
                       null,
                       Map.of(),
                       null,
-                      Map.of()))
+                      Map.of(),
+                      List.of()))
               .toList());
 
       assertThat(database.analyzeQuery("TABLE numeric_ids", List.of(), settings, "").columns())
