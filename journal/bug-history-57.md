@@ -10,4 +10,6 @@
 
 **Test.** `UnavailableRelationTest.unavailableRelationHidesLaterSchemasOfTheSearchPath`, which failed without the fix.
 
-**Cost.** The analyzed tree does not say whether a name was qualified, so the tokens decide. A query of `s1.ledger` that also has a column or alias `ledger` gets the error too, until the relation is available.
+**Open.** As a row type, after `LIKE` or with Unicode escapes, the name still means the later schema's relation. No fix was attempted. `unavailableRelationHidesTheRowTypesOfLaterSchemas` is expected to fail.
+
+**Cost.** See bug-exactness-51.md.

@@ -5,6 +5,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.lexer.SearchPaths;
 import io.crosswind.server.query.AnalyzedQuery;
@@ -15,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -105,15 +108,24 @@ record LogicalSchema(
   /**
    * Throws if a name in {@code sql} may mean an unavailable relation, in place of which PostgreSQL
    * has found one in a later schema of {@code searchPath}.
+   *
+   * @param isResolvable whether {@code sql} is valid under a given {@code search_path}
    */
-  void checkSearchPath(String sql, String searchPath, QueryTree tree) {
+  void checkSearchPath(
+      String sql, String searchPath, QueryTree tree, Predicate<String> isResolvable) {
     List<String> schemas = SearchPaths.parseSearchPath(searchPath);
     for (TableName resolved : findTables(tree.listValues("relid"))) {
       for (int index = 0; index < schemas.indexOf(resolved.schema()); index++) {
         var name = new TableName(schemas.get(index), resolved.name());
         QueryError cause =
             missingRelations.getOrDefault(name, catalog.unavailableTables().get(name));
-        if (cause != null && SearchPaths.hasUnqualifiedName(sql, name.name())) {
+        if (cause != null
+            && SearchPaths.hasUnqualifiedName(sql, name.name())
+            && !isResolvable.test(
+                schemas.stream()
+                    .limit(index + 1L)
+                    .map(SqlText::quoteIdentifier)
+                    .collect(Collectors.joining(",")))) {
           throw new UnavailableRelationException(name, cause);
         }
       }

@@ -21,6 +21,7 @@ import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.NamedRelation;
 import io.crosswind.server.query.ResultColumn;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -98,7 +99,12 @@ final class QueryAnalyzer {
     List<ValueType> parameterTypes =
         description.parameterTypeOids().stream().map(oid -> getType(oid, -1)).toList();
     QueryTree tree = readTree(connection, sql, parameterTypes, parameters, isInsert);
-    schema.checkSearchPath(sql, settings.searchPath(), tree);
+    schema.checkSearchPath(
+        sql,
+        settings.searchPath(),
+        tree,
+        searchPath ->
+            isResolvable(connection, sql, parameterTypeOids, parameters, searchPath, schema));
     return new ParsedStatement(sql, description.parameterTypeOids(), description.fields(), tree);
   }
 
@@ -163,6 +169,25 @@ final class QueryAnalyzer {
       }
       throw failure;
     }
+  }
+
+  private static boolean isResolvable(
+      PostgresConnection connection,
+      String sql,
+      List<Integer> parameterTypeOids,
+      Map<String, String> settings,
+      String searchPath,
+      LogicalSchema schema) {
+    Map<String, String> changedSettings = new HashMap<>(settings);
+    changedSettings.put("search_path", searchPath);
+    try {
+      var _ = describeStatement(connection, sql, parameterTypeOids, changedSettings, schema);
+    } catch (QueryException | UnavailableRelationException _) {
+      return false;
+    }
+    // In a transaction, the settings outlive the pipeline.
+    connection.executePipeline(List.of(LocalSettings.createCommand(settings)));
+    return true;
   }
 
   private static QueryTree readTree(

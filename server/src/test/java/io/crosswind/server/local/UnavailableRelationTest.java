@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnavailableRelationTest {
   private static final Catalog CATALOG =
@@ -43,6 +44,38 @@ class UnavailableRelationTest {
               List.of(), List.of("totals"), List.of(), false, Map.of(), List.of(), false, false);
       assertThat(resolveSchema(database, "TABLE totals", "public, crm", withoutView))
           .isEqualTo("crm");
+    }
+  }
+
+  @Test
+  void aliasMayHaveTheNameOfAnUnavailableRelation() {
+    try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
+      database.installCatalog(CATALOG, Map.of());
+
+      for (String sql :
+          List.of(
+              "SELECT count(*) AS invoices FROM crm.invoices",
+              "SELECT FROM crm.invoices AS invoices",
+              "WITH invoices AS (TABLE crm.invoices) TABLE invoices")) {
+        assertThat(resolveSchema(database, sql, "public, crm")).as(sql).isEqualTo("crm");
+      }
+      assertThat(
+              resolveSchema(
+                  database, "WITH invoices AS (TABLE invoices) TABLE invoices", "public, crm"))
+          .isEqualTo("source billing is unreachable");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the relations that a query reads are checked",
+      withExceptions = AssertionError.class)
+  void unavailableRelationHidesTheRowTypesOfLaterSchemas() {
+    try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
+      database.installCatalog(CATALOG, Map.of());
+
+      assertThat(resolveSchema(database, "SELECT (NULL::invoices).* FROM totals", "public, crm"))
+          .isEqualTo("source billing is unreachable");
     }
   }
 
