@@ -6,12 +6,12 @@
 
 **Cause.** Only a `text` constant that was one word and the cast's whole operand got the query's time.
 
-**Fix.** `varchar` and `bpchar` constants get it too. A view or policy with the word elsewhere in a cast's operand counts as reading its source's
-clock, so the query uses that time.
+**Fix.** `varchar` and `bpchar` constants get it too. A word that reaches the cast through COALESCE, CASE or `||` counts as a call of `now()`
+(bug-exactness-50.md).
 
-**Open.** The pattern follows neither a word that reaches the cast as a column, nor one beside expressions that are over four levels deep. Those have the
+**Open.** The pattern follows neither a word that reaches the cast as a column or through a function, nor one beside expressions that are over four levels deep. Those have the
 time of their stage, like a stored word (bug-clients-64.md).
 
 **Test.** `CasesTest` with `cases/clock-words.sql`.
 
-**Cost.** A query that reads such a view twice, or calls `now()` away from its rows, fails with 0A000.
+**Cost.** If the view's definition cannot replace it, a query that reads it twice, or calls `now()` away from its rows, fails with 0A000.

@@ -1,5 +1,6 @@
 package io.crosswind.planner.rules;
 
+import io.crosswind.planner.algebra.AggregateCall;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Routine;
@@ -28,7 +29,13 @@ import java.util.regex.Pattern;
  * cast from text, which would otherwise read the transaction time of its stage.
  */
 final class ClockWords {
-  private static final Pattern WORD = Pattern.compile("(?i)\\b(now|today|tomorrow|yesterday)\\b");
+  /** A clock word, except in a key of a JSON object. */
+  private static final Pattern WORD =
+      Pattern.compile("(?i)\\b(now|today|tomorrow|yesterday)\\b(?![^\"]*+\"\\s*:)");
+
+  /** The functions whose arguments after the first are keys or paths. */
+  private static final Pattern JSON_KEY_FUNCTION =
+      Pattern.compile("jsonb?_((object_field|extract_path)(_text)?|delete(_path|_array)?)");
 
   /** A name with a period is that of a user's type. */
   private static final Pattern DATE_TYPE =
@@ -131,8 +138,7 @@ final class ClockWords {
           project
               .assignments()
               .forEach(each -> markVariable(each.variable(), List.of(each.value())));
-      case Relation.Aggregate aggregate ->
-          aggregate.calls().forEach(call -> markVariable(call.variable(), call.arguments()));
+      case Relation.Aggregate aggregate -> aggregate.calls().forEach(this::markAggregate);
       case Relation.Window window ->
           window.calls().forEach(call -> markVariable(call.variable(), call.arguments()));
       case Relation.TableFunction(var columns, var item) ->
@@ -144,6 +150,13 @@ final class ClockWords {
           Relations.listInputs(operator)
               .forEach(input -> markColumns(operator.columns(), input.columns()));
       default -> {}
+    }
+  }
+
+  private void markAggregate(AggregateCall call) {
+    markVariable(call.variable(), call.arguments());
+    if (call.isWithinGroup()) {
+      call.order().forEach(key -> markVariable(call.variable(), List.of(key.variable())));
     }
   }
 
@@ -166,7 +179,7 @@ final class ClockWords {
     if (node instanceof Scalar.Subquery subquery) {
       return !Collections.disjoint(wordVariables, subquery.relation().columns());
     }
-    for (Scalar operand : Scalars.listOperands(node)) {
+    for (Scalar operand : listValueOperands(node)) {
       if (mayContainWord(operand)) {
         return true;
       }
@@ -176,8 +189,24 @@ final class ClockWords {
         : isWordConstant(node);
   }
 
+  /** Returns the operands of {@code node} without JSON keys and paths. */
+  private static List<Scalar> listValueOperands(Scalar node) {
+    if (node instanceof Call(var routine, var arguments, _)) {
+      if (arguments.size() > 1 && JSON_KEY_FUNCTION.matcher(routine.implementation()).matches()) {
+        return List.of(arguments.getFirst());
+      }
+      if (arguments.size() > 2 && routine.implementation().matches("jsonb_(set|set_lax|insert)")) {
+        return List.of(arguments.getFirst(), arguments.get(2));
+      }
+    }
+    return Scalars.listOperands(node);
+  }
+
   private static boolean isWordConstant(Scalar node) {
-    return node instanceof Constant(String text, _) && text != null && WORD.matcher(text).find();
+    return node instanceof Constant(String text, var type)
+        && text != null
+        && !type.name().equals("jsonpath")
+        && WORD.matcher(text).find();
   }
 
   /** {@code argumentsSql} follows {@code now} in a call of {@code to_char}. */

@@ -71,14 +71,20 @@ public final class QueryClock {
 
   /** Returns a view's {@code definition} with {@code now} in place of each clock call. */
   public static String bindDefinition(String definition, Instant now) {
-    return CLOCK_CALL
-        .matcher(definition)
-        .replaceAll(match -> Matcher.quoteReplacement(formatValue(match, now)));
+    String sql =
+        CLOCK_CALL
+            .matcher(definition)
+            .replaceAll(match -> Matcher.quoteReplacement(formatValue(match, now)));
+    return ClockWordCasts.bindCasts(sql, formatInstant(now));
+  }
+
+  private static String formatInstant(Instant now) {
+    return "CAST('" + now + "' AS pg_catalog.timestamptz)";
   }
 
   /** CAST, unlike {@code ::}, is also valid where the call was a FROM item. */
   private static String formatValue(MatchResult match, Instant now) {
-    String instant = "CAST('" + now + "' AS pg_catalog.timestamptz)";
+    String instant = formatInstant(now);
     if (match.group(4) != null) {
       String date = "CAST(%s AS pg_catalog.date)".formatted(instant);
       return switch (match.group(4).toLowerCase(Locale.ROOT)) {

@@ -76,6 +76,22 @@ class CasesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a view's clock word is not followed through a function",
+      withExceptions = AssertionError.class)
+  void bindsAClockWordThroughAFunctionInAView() {
+    List<CaseFile> files = new ArrayList<>(CaseFile.readFiles(_ -> false));
+    files.add(
+        new CaseFile(
+            "function-word",
+            List.of("-- at a\nCREATE VIEW function_word AS SELECT lower('NOW')::timestamptz AS at"),
+            List.of()));
+    try (Fleet fleet = CaseFleet.startFleet(PostgresVersions.SAME, files)) {
+      compareScript(fleet, "SELECT at = now() FROM function_word;");
+    }
+  }
+
+  @Test
   void joinsOnADisjunctionWithinTheTimeoutUnderEveryPlan() {
     try (Fleet fleet =
         CaseFleet.startFleet(PostgresVersions.SAME, CaseFile.readFiles(_ -> false))) {

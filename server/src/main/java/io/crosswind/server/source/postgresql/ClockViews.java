@@ -32,16 +32,24 @@ final class ClockViews {
   /** Fields whose nodes are complete and at most four levels deep. */
   private static final String FIELDS_REGEX = "([^{}]|[{]".repeat(4) + "[^{}]*" + "[}])*".repeat(4);
 
+  /** The nodes whose result contains an operand's text. The operator 654 is {@code ||}. */
+  private static final String VALUE_NODE_REGEX =
+      "COALESCEEXPR|COALESCE|CASEEXPR|CASE|CASEWHEN|WHEN|RELABELTYPE|OPEXPR :opno 654";
+
   /**
    * A cast from text to a date or time type, or to an array or range of one, whose operand is more
    * than one word but has a constant with such a word between spaces, quotes, commas or brackets.
-   * No value can replace that word in the view's definition.
+   * Only nodes of {@link #VALUE_NODE_REGEX} lie between the cast and that constant.
    */
   private static final String NESTED_WORD_CAST_REGEX =
-      ("[{]COERCEVIAIO :arg (?![{]%1$s(%2$s)[]])([{]%3$s)*[{]%1$s((-?[0-9]+ )*%4$s)?(%2$s)(%4$s[-0-9 ]*)?[]][}](%3$s[}])*"
+      ("[{]COERCEVIAIO :arg (?![{]%1$s(%2$s)[]])([{](%5$s) %3$s)*[{]%1$s((-?[0-9]+ )*%4$s)?(%2$s)(%4$s[-0-9 ]*)?[]][}](%3$s[}])*"
               + " :resulttype (108[23]|111[45]|118[2-5]|1266|1270|390[89]|391[0-3]|453[3-5]) ")
           .formatted(
-              TEXT_CONSTANT_REGEX, WORD_BYTES_REGEX, FIELDS_REGEX, "(3[24]|4[014]|9[13]|12[35]) ");
+              TEXT_CONSTANT_REGEX,
+              WORD_BYTES_REGEX,
+              FIELDS_REGEX,
+              "(3[24]|4[014]|9[13]|12[35]) ",
+              VALUE_NODE_REGEX);
 
   /**
    * The functions 1299, 2647 and 2648 are {@code now}, {@code transaction_timestamp} and {@code
@@ -115,10 +123,7 @@ final class ClockViews {
             AND refobjid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE mode = 'AccessExclusiveLock'
               AND database = (SELECT oid FROM pg_database WHERE datname = current_database())))) AS is_locked) AS locks\
       """
-          .formatted(
-              CLOCK_NODE_REGEX,
-              UNQUOTED_NODE_REGEX + "|" + NESTED_WORD_CAST_REGEX,
-              USED_OBJECTS_SQL);
+          .formatted(CLOCK_NODE_REGEX, UNQUOTED_NODE_REGEX, USED_OBJECTS_SQL);
 
   private static final int MAX_DEPTH = 16;
   private static final int MAX_DEFINITION_LENGTH = 1 << 20;

@@ -40,6 +40,18 @@ CREATE VIEW case_word AS SELECT (CASE WHEN length(day) > 1 THEN 'now' ELSE day E
 CREATE VIEW range_word AS SELECT lower('[now,)'::text::tstzrange) AS at;
 CREATE VIEW unrelated_word AS
   SELECT nullif(day, 'unknown')::date AS day, CASE WHEN day::date > '2020-01-01' THEN 'today' END AS period, day::timestamp AS at FROM reminders;
+CREATE TABLE word_tasks AS
+  SELECT 1 AS id, '2020-01-02' AS day, '{"today":"2020-01-02"}'::jsonb AS payload, 'ship now' AS mode, NULL::varchar AS "it's (null";
+CREATE VIEW past_word_tasks WITH (security_barrier) AS SELECT * FROM word_tasks WHERE day::date < now();
+CREATE VIEW condition_word AS SELECT id, now() AS at, (CASE WHEN mode = 'ship now' THEN day END)::date AS day FROM word_tasks;
+CREATE VIEW key_word AS SELECT id, now() AS at, (payload->>'today')::date AS day FROM word_tasks;
+CREATE VIEW clockless_words WITH (security_barrier) AS
+  SELECT id, (CASE WHEN mode = 'ship now' THEN day END)::date AS day, (payload->>'today')::date AS key_day, nullif(day, 'now')::date AS nullable_day FROM word_tasks;
+CREATE VIEW grouped_word AS
+  SELECT now() AS at, coalesce("it's (null", 'now')::timestamptz AS word_at FROM word_tasks GROUP BY coalesce("it's (null", 'now');
+CREATE VIEW nested_words AS
+  SELECT ('tomorrow ' || id || ':00')::timestamp AS due_at, coalesce(CASE id WHEN 2 THEN day ELSE 'now' END, day)::time AS at FROM word_tasks;
+CREATE VIEW barrier_word WITH (security_barrier) AS SELECT coalesce(nullif(day, day), 'now')::timestamptz AS at FROM word_tasks;
 CREATE TABLE due_days AS SELECT id, date '2020-01-01' + id AS day FROM generate_series(1, 20000) id;
 
 -- A word that reaches no cast does not read the query's clock.
@@ -59,6 +71,29 @@ SELECT at = now() FROM range_word;
 
 -- A view whose word reaches no cast reads no clock.
 SELECT max(a.period), max(b.day) < now() FROM unrelated_word a, unrelated_word b;
+
+-- A word in a view's condition or JSON key is no clock word.
+SELECT x.at = y.at, x.day, y.day FROM condition_word x, other o, key_word y WHERE o.id = x.id AND o.id = y.id;
+SELECT count(DISTINCT at) FROM (SELECT at, random() FROM condition_word UNION ALL SELECT at, random() FROM key_word) s;
+SELECT count(*) FROM clockless_words x JOIN clockless_words y USING (id);
+SELECT current_date > max(day), count(*) FROM clockless_words;
+
+-- A view whose word reaches a cast has the query's time in each scan.
+SET TimeZone = 'Asia/Kolkata';
+SELECT x.at = y.word_at, y.at = now() FROM grouped_word x, grouped_word y, other;
+SELECT x.at = y.at, y.at = z.at, z.at = now() FROM default_word x, case_word y, range_word z, other;
+SELECT x.due_at - current_date, y.at = localtime FROM nested_words x, nested_words y;
+SELECT at = now() FROM barrier_word;
+
+-- A word reaches its cast through an ordered-set aggregate.
+SELECT (mode() WITHIN GROUP (ORDER BY word))::timestamptz = now() FROM (SELECT 'now'::text AS word FROM word_tasks) w;
+SELECT (percentile_disc(0.5) WITHIN GROUP (ORDER BY word))::timestamptz = now() FROM (SELECT 'now'::text AS word FROM word_tasks) w;
+
+-- A JSON value can be a clock word, but a key or path cannot.
+SELECT ('{"at":"now"}'::jsonb ->> 'at')::timestamptz = now() FROM word_tasks;
+SELECT (payload #>> '{today}')::date, (payload ->> 'today')::date, (payload::json #>> '{today}')::date FROM past_word_tasks;
+SELECT (jsonb_path_query_first(payload, '$.today') #>> '{}')::date, ('{"today":"2020-01-02"}'::jsonb ->> mode)::date FROM past_word_tasks;
+SELECT (jsonb_set(payload, '{today}', '"2020-01-03"') #>> '{today}')::date, (payload #- '{today}' ->> mode)::date FROM past_word_tasks;
 
 -- A constant that is one word equals the clock's expression.
 SET TimeZone = 'Asia/Kolkata';

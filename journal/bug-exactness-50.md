@@ -1,0 +1,16 @@
+# exactness-50: a view with a clock word below a cast lost the query's `now()`
+
+**Found by** an independent test of recent fixes.
+
+**How it showed.** Two views with `now()` and `(payload->>'today')::date` or `(CASE WHEN mode = 'ship now' THEN day END)::date` had different times.
+A self-join of such a view failed with 0A000, even if it read no clock.
+
+**Cause.** The fix of exactness-33 matched any constant below a cast, and dropped the view's definition, so that `now()` was not bound either.
+
+**Fix.** `ClockViews` follows a word only through COALESCE, results of CASE and `||`. Such a view keeps its definition, in which `ClockWordCasts` binds the word.
+
+**Open.** A word that reaches its cast through a function, as in `lower('NOW')::timestamptz`, has the time of its stage, as before exactness-33.
+
+**Test.** `CasesTest` with `cases/clock-words.sql`; `CasesTest#bindsAClockWordThroughAFunctionInAView` for the open part.
+
+**Cost.** Up to four `regexp_replace` calls per row for such a cast; not measured.
