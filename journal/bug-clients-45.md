@@ -11,8 +11,8 @@ compared definition, so sources that differ in it keep one type. During `INSERT 
 that constraint, unless the write finds a stored NULL there.
 
 A node's domain also lacks the CHECK constraints that are `NOT VALID` or not strict, such as `VALUE IS NOT NULL AND VALUE > 0`, and writes skipped them.
-Those built from immutable built-in functions are now imported apart, if all of the domain's sources have them. `DomainWriteCheck` counts the violating
-values before and after those writes and `ALTER TABLE`, also in arrays and fields, and fails with 23514 if there are more. A table constraint would
+Those built from immutable built-in functions are now imported apart, if all of the domain's sources have them. `DomainWriteCheck` checks the
+values that those writes and `ALTER TABLE` add, also in arrays and fields, and fails with 23514 (see clients-80). A table constraint would
 have refused an `UPDATE` of another column beside a stored violation.
 
 What remains: a constraint with a source's own function or type, or a function that is not immutable, is skipped by those writes. A node lacks that

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -124,11 +125,9 @@ record TableEditor(
       List<Command> executions,
       UnaryOperator<String> clockBinder) {
     boolean keepsRows = effect != Effect.CHANGES_ROWS && !table.schema().hasUniqueKey();
+    TemporaryTable loaded = keepsRows ? table.withRows(ConstantRows.EMPTY) : table;
     List<Command> commands =
-        loadTable(
-            keepsRows ? table.withRows(ConstantRows.EMPTY) : table,
-            TableEditor::formatUnvalidatedConstraint,
-            clockBinder);
+        loadTable(loaded, TableEditor::formatUnvalidatedConstraint, clockBinder);
     Catalog catalog = evaluator.getCatalog();
     if (effect != Effect.ADDS_QUERY_ROWS) {
       commands.addAll(listDomainChecks(table, catalog));
@@ -144,7 +143,7 @@ record TableEditor(
           DomainWriteCheck domainCheck =
               effect == Effect.ADDS_QUERY_ROWS
                   ? null
-                  : new DomainWriteCheck(pipeline, catalog, table);
+                  : new DomainWriteCheck(pipeline, catalog, loaded, createSessionSettings());
           List<String> commandTags = executeClientCommands(executions, pipeline);
           if (domainCheck != null) {
             domainCheck.checkTable(table);
@@ -161,13 +160,32 @@ record TableEditor(
         });
   }
 
-  /** Runs {@code insert} with {@code queryTime} as the clock of the defaults and constraints. */
-  Outcome insertQueryRows(TemporaryTable table, Command insert, Instant queryTime) {
-    return changeRows(
-        table,
-        Effect.ADDS_QUERY_ROWS,
-        List.of(insert),
-        sql -> QueryClock.bindDefinition(sql, queryTime));
+  /**
+   * Inserts a query's rows with {@code queryTime} as the clock of the defaults, the constraints and
+   * {@code conflictClause}, from which {@code insertFactory} creates the statement.
+   */
+  Outcome insertQueryRows(
+      TemporaryTable table,
+      Function<String, Command> insertFactory,
+      String conflictClause,
+      Instant queryTime) {
+    UnaryOperator<String> clockBinder = sql -> QueryClock.bindDefinition(sql, queryTime);
+    String boundClause = WriteParser.bindClock(conflictClause, queryTime);
+    try {
+      return changeRows(
+          table, Effect.ADDS_QUERY_ROWS, List.of(insertFactory.apply(boundClause)), clockBinder);
+    } catch (QueryException failure) {
+      boolean readsClock =
+          !boundClause.equals(conflictClause)
+              || table.schema().listStatements().stream()
+                  .anyMatch(sql -> !clockBinder.apply(sql).equals(sql));
+      if (!readsClock || !failure.getError().sqlState().equals(SqlState.CHECK_VIOLATION)) {
+        throw failure;
+      }
+      // A source's now(), statement_timestamp() and the literal 'now' are later than queryTime.
+      return changeRows(
+          table, Effect.ADDS_QUERY_ROWS, List.of(insertFactory.apply(conflictClause)));
+    }
   }
 
   /**
@@ -202,7 +220,8 @@ record TableEditor(
             pipeline -> {
               AttributeBindings.checkAttributes(pipeline, table.schema().definition());
               pipeline.executePipeline(commands);
-              var domainCheck = new DomainWriteCheck(pipeline, catalog, table);
+              var domainCheck =
+                  new DomainWriteCheck(pipeline, catalog, table, createSessionSettings());
               executeClientCommands(List.of(Command.of(sql)), pipeline);
               TemporaryTable result =
                   readTable(
@@ -368,12 +387,16 @@ record TableEditor(
                         ? checkFormatter.apply(sql)
                         : sql)));
     table.sequenceStatements().forEach(sql -> commands.add(Command.of(sql)));
+    commands.add(createSessionSettings());
+    return commands;
+  }
+
+  private Command createSessionSettings() {
     SessionSettings settings = parameters.toSettings();
     Map<String, String> values = LocalSettings.toParameters(settings);
 
     values.put("application_name", parameters.values().getOrDefault("application_name", ""));
-    commands.add(LocalSettings.createCommand(values));
-    return commands;
+    return LocalSettings.createCommand(values);
   }
 
   private static TemporaryTable readTable(

@@ -218,13 +218,16 @@ final class TableWriter {
         memory.addBytes(batch.getByteCount());
       });
       Instant now = Objects.requireNonNull(portal.rows).getQueryTime();
-      Command insert =
-          TableEditor.createInsert(
-              prefix,
-              types,
-              collector.toRows(types.size()),
-              WriteParser.bindClock(conflictClause, now));
-      return storeInsert(editor.get().insertQueryRows(table, insert, now), memory);
+      ConstantRows rows = collector.toRows(types.size());
+      TableEditor.Outcome outcome =
+          editor
+              .get()
+              .insertQueryRows(
+                  table,
+                  clause -> TableEditor.createInsert(prefix, types, rows, clause),
+                  conflictClause,
+                  now);
+      return storeInsert(outcome, memory);
     } catch (QueryException failure) {
       throw new QueryException(failure.getError().withoutPosition(), failure);
     }

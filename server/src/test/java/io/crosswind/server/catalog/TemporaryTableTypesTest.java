@@ -141,6 +141,118 @@ class TemporaryTableTypesTest {
     node.awaitTable("a.without_" + typeName);
   }
 
+  @Test
+  void writeDoesNotCheckStoredDomainValuesAgain() throws SQLException {
+    server.executeScript(
+        "a",
+        """
+        CREATE DOMAIN stops AS jsonb; CREATE DOMAIN terminal AS varchar(5);
+        CREATE TABLE routes (id int, stops stops, origin terminal, destination terminal, via terminal[]);
+        INSERT INTO routes VALUES (1, '{}', 'old', 'NLRTM', '{older}'), (2, '{}', 'old', 'NLRTM', NULL);
+        ALTER DOMAIN stops ADD CHECK (jsonb_array_length(VALUE) > 0) NOT VALID;
+        ALTER DOMAIN terminal ADD CHECK (VALUE ~ '^[A-Z]{5}$') NOT VALID
+        """);
+    node.awaitTable("a.routes");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE copy AS TABLE a.routes; UPDATE copy SET id = id + 1");
+      assertSqlState(statement, "UPDATE copy SET stops = '[]'", "23514");
+      assertSqlState(statement, "UPDATE copy SET stops = '1'", "22023");
+      assertSqlState(statement, "UPDATE copy SET destination = 'new'", "23514");
+      statement.execute(
+          """
+          UPDATE copy SET destination = origin, via = via || via; DELETE FROM copy WHERE id = 3;
+          CREATE INDEX ON copy (id); ALTER TABLE copy DROP stops
+          """);
+      assertThat(TestCluster.queryRows(connection, "TABLE copy"))
+          .containsExactly("2|old|old|{older,older}");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void updateChecksAConstantThatEqualsAViolationInAnotherColumn() throws SQLException {
+    server.executeScript(
+        "a",
+        """
+        CREATE DOMAIN gate AS int; CREATE TABLE legs AS SELECT 0::gate AS origin, 1::gate AS destination;
+        ALTER DOMAIN gate ADD CHECK (VALUE > 0) NOT VALID
+        """);
+    node.awaitTable("a.legs");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE copy AS TABLE a.legs");
+      assertSqlState(statement, "UPDATE copy SET destination = 0", "23514");
+    }
+  }
+
+  @Test
+  void partialAssignmentDoesNotCheckImplicitNulls() throws SQLException {
+    server.executeScript(
+        "a",
+        """
+        CREATE DOMAIN weight AS int CHECK (VALUE IS NOT NULL); CREATE TYPE weights AS (net weight, gross weight);
+        CREATE TABLE trucks AS SELECT '{1}'::weight[] AS axles, NULL::weights AS total
+        """);
+    node.awaitTable("a.trucks");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE TEMP TABLE copy AS TABLE a.trucks; UPDATE copy SET axles[3] = 3, total.net = 4");
+      assertThat(TestCluster.queryRows(connection, "TABLE copy"))
+          .containsExactly("{1,NULL,3}|(4,)");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void updateChecksAnExplicitNullElement() throws SQLException {
+    server.executeScript(
+        "a",
+        "CREATE DOMAIN seal AS int CHECK (VALUE IS NOT NULL); CREATE TABLE containers AS SELECT '{1}'::seal[] AS seals");
+    node.awaitTable("a.containers");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE copy AS TABLE a.containers");
+      assertSqlState(statement, "UPDATE copy SET seals = '{NULL}'", "23514");
+    }
+  }
+
+  @Test
+  void insertSelectPassesChecksForTimesReadAfterItsSubmission() throws SQLException {
+    server.executeScript(
+        "a", "CREATE VIEW stamped WITH (security_barrier) AS SELECT 1 AS id, now() AS at");
+    node.awaitTable("a.stamped");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute(
+          """
+          CREATE TEMP TABLE log (id int UNIQUE, at timestamptz CHECK (at <= now()));
+          CREATE TEMP TABLE statements (at timestamptz CHECK (at <= statement_timestamp()));
+          CREATE TEMP TABLE events (at timestamptz, stored_at timestamptz DEFAULT now(), CHECK (at <= stored_at))
+          """);
+      for (String sql :
+          List.of(
+              "INSERT INTO log SELECT id, now() FROM a.stamped",
+              "INSERT INTO log SELECT 1 ON CONFLICT (id) DO UPDATE SET at = 'now'",
+              "INSERT INTO statements SELECT statement_timestamp()",
+              "INSERT INTO events SELECT now() FROM a.stamped")) {
+        assertThat(statement.executeUpdate(sql)).as(sql).isOne();
+      }
+      assertSqlState(statement, "INSERT INTO log SELECT 2, now() + interval '1 hour'", "23514");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void insertSelectRejectsARowThatPassesItsCheckOnlyAfterTheQuery() throws SQLException {
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE log (at timestamptz CHECK (at < now()))");
+      assertSqlState(statement, "INSERT INTO log SELECT now()", "23514");
+    }
+  }
+
   private static void assertSqlState(Statement statement, String sql, String expectedState) {
     assertThatThrownBy(() -> statement.execute(sql), sql)
         .hasFieldOrPropertyWithValue("SQLState", expectedState);
