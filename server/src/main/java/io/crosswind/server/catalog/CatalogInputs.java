@@ -5,6 +5,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.DatabaseLocale;
+import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.PinnedTable;
@@ -23,6 +24,12 @@ record CatalogInputs(
     return new TableName("public", table.name());
   }
 
+  /** Returns 0 if {@code table} is unavailable in {@code catalog}. */
+  static long hashDefinitions(TableConfig table, Catalog catalog) {
+    LogicalTable merged = catalog.tables().get(qualifyName(table));
+    return merged == null ? 0 : PinnedTable.hashDefinitions(merged);
+  }
+
   Catalog mergeCatalog() {
     return CatalogMerger.mergeCatalog(config, states, decidedLocale);
   }
@@ -35,7 +42,7 @@ record CatalogInputs(
     List<TableConfig> editedTables = new ArrayList<>();
     for (PinnedTable pinned : pinnedTables) {
       if (!config.tables().contains(pinned.table())) {
-        if (!pinned.equals(PinnedTable.create(pinned.table(), config))) {
+        if (pinned.sourcesHash() != PinnedTable.hashSources(pinned.table(), config)) {
           throw createFailure(pinned.table(), "one of its sources was removed or has another url");
         }
         editedTables.add(pinned.table());
@@ -44,18 +51,27 @@ record CatalogInputs(
     return editedTables;
   }
 
-  /** Returns {@code base}, which is the catalog of these inputs, with {@code pinnedTables}. */
+  /**
+   * Returns {@code base}, which is the catalog of these inputs, with those of {@code pinnedTables}
+   * whose source tables have not been migrated.
+   */
   RestoredCatalog restoreCatalog(Catalog base, List<PinnedTable> pinnedTables) {
     List<TableConfig> editedTables = listEditedTables(pinnedTables);
     Catalog restored =
         editedTables.isEmpty()
             ? base
             : CatalogMerger.mergeCatalog(config.replaceTables(editedTables), states, decidedLocale);
+    // After DDL, only the current entry describes the source's columns.
+    List<PinnedTable> validTables =
+        pinnedTables.stream()
+            .filter(pinned ->
+                !editedTables.contains(pinned.table())
+                    || pinned.definitionsHash() == hashDefinitions(pinned.table(), restored))
+            .toList();
+    if (validTables.size() < pinnedTables.size()) {
+      return restoreCatalog(base, validTables);
+    }
     for (TableConfig table : editedTables) {
-      QueryError error = restored.unavailableTables().get(qualifyName(table));
-      if (error != null) {
-        throw new QueryException(error);
-      }
       if (!restored.userTypes().equals(base.userTypes())) {
         throw createFailure(table, "a type now has its name");
       }

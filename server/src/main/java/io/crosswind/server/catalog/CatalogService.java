@@ -314,7 +314,11 @@ public final class CatalogService implements AutoCloseable {
     }
     return queryConfig.tables().stream()
         .filter(table -> query.tables().contains(CatalogInputs.qualifyName(table)))
-        .map(table -> PinnedTable.create(table, queryConfig))
+        .map(table ->
+            new PinnedTable(
+                table,
+                PinnedTable.hashSources(table, queryConfig),
+                CatalogInputs.hashDefinitions(table, query.catalog())))
         .toList();
   }
 

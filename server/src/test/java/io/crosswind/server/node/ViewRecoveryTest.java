@@ -154,6 +154,38 @@ class ViewRecoveryTest {
     }
   }
 
+  @Test
+  void takeoverAfterAMigrationReadsTheEntryOfTheNewColumns() throws Exception {
+    String table = "- {name: fees, source: crm, table: charges%s}\n";
+    try (TestCluster cluster = TestCluster.startUnshared(3);
+        var coordinator = new ApiClient(cluster, 2, "root", "");
+        var survivor = new ApiClient(cluster, 0, "root", "");
+        PostgresConnection gate = cluster.getSource().openConnection("sales")) {
+      createGatedView(gate);
+      cluster.getSource().executeScript("crm", "CREATE TABLE charges AS SELECT 300 AS cents");
+      for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+        cluster.updateConfig(nodeIndex, text -> addRelations(text, table.formatted(""), ""));
+      }
+      TestPostgres.waitUntil(() -> coordinator.getPath("/v1/tables").body().contains("fees"));
+      ApiClient.Response submission =
+          coordinator.postSql("SELECT (SELECT cents::int FROM fees) FROM sales.gated WHERE n = 10");
+
+      cluster
+          .getSource()
+          .executeScript("crm", "ALTER TABLE charges ALTER cents TYPE numeric USING cents / 100");
+      String migratedTable = table.formatted(", columns: {cents: \"(cents * 100)::int\"}");
+      for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
+        cluster.updateConfig(nodeIndex, text -> addRelations(text, migratedTable, ""));
+      }
+      TestPostgres.waitUntil(() -> describeOutcome(cluster, "TABLE fees").equals("[300]"));
+      cluster.stopNode(2);
+      gate.executeScript("SELECT pg_advisory_unlock(42)");
+
+      assertThat(survivor.getPath(survivor.waitForQuery(submission) + "/results").body())
+          .contains("[[\"300\"]]");
+    }
+  }
+
   private static String addRelations(String configText, String tables, String views) {
     return configText
         .replace("\ntables:\n", "\ntables:\n" + tables.indent(2))

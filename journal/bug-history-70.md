@@ -1,0 +1,13 @@
+# history-70: a takeover applied an old `tables` entry to a migrated table
+
+**Found by** an independent test of the fix in bug-takeover-mapping.md.
+
+**How it showed.** While an HTTP query ran, the operator changed a column's unit at a source, and hid that with a `columns` entry. After a takeover, the query returned 303 instead of 600.
+
+**Cause.** The new coordinator merged the entry of the submission with the current schemas.
+
+**Fix.** The log also holds a hash of the source tables' definitions. If it differs, the query reads the current entry, as it does when DDL restarts it.
+
+**Test.** `ViewRecoveryTest.takeoverAfterAMigrationReadsTheEntryOfTheNewColumns`, which failed without the fix.
+
+**Cost.** After unrelated DDL on its source tables, a query also sees an edit of the entry.
