@@ -28,7 +28,9 @@ public record QueryError(
     /** A node has other versions of PostgreSQL, ICU or the C library than the coordinator. */
     LIBRARY_MISMATCH,
     /** The keys or rows that a statement sends to a source do not fit into the node's memory. */
-    OVERSIZED_PARAMETERS
+    OVERSIZED_PARAMETERS,
+    /** A partition has a row outside its declared values. */
+    PARTITION_GUARD
   }
 
   /** What the coordinator can do about an error. */

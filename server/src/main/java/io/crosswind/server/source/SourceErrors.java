@@ -27,7 +27,8 @@ public final class SourceErrors {
         error.hint(),
         0,
         error.retryAfterMillis(),
-        error.kind());
+        error.kind(),
+        error.equals(sourceError) ? null : QueryError.Cause.PARTITION_GUARD);
   }
 
   public static QueryError createTransientError(String sqlState, String message) {

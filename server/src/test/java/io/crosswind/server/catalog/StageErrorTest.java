@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -19,6 +20,27 @@ import org.junit.jupiter.api.io.TempDir;
 class StageErrorTest {
   private static final int CONNECTION_COUNT = 12;
   private static final int QUERY_COUNT_PER_CONNECTION = 150;
+
+  @Test
+  void rowOutsideItsPartitionIsNotRetried(@TempDir Path directory) throws IOException {
+    Path sourceDirectory = TestNode.openDirectory(directory).resolve("source");
+    try (var server = new TestPostgres(sourceDirectory)) {
+      server.executeScript("postgres", "CREATE DATABASE a");
+      server.executeScript(
+          "a",
+          "ALTER DATABASE a SET log_min_messages = error; CREATE TABLE sales AS SELECT 2 AS branch");
+      String table =
+          "tables: [{name: sales, trust_values: true, partition_column: branch, partitions: [{source: a, values: [1]}]}]\n";
+      try (var node = new TestNode(directory.resolve("node"), server, List.of("a"), table)) {
+        node.awaitTable("a.sales");
+
+        assertThat(node.query("TABLE sales")).startsWith("23514");
+        assertThat(Files.readAllLines(sourceDirectory.resolve("postgres.log")))
+            .filteredOn(line -> line.contains("ERROR") && line.contains("crosswind guard"))
+            .hasSize(1);
+      }
+    }
+  }
 
   @Test
   void syntaxErrorInTheValueOfAnExcludedRowIsRetried(@TempDir Path directory) throws IOException {
