@@ -272,7 +272,9 @@ public final class SourceProbe {
       Duration remaining =
           (isServerReachable ? REACHABLE_FAILOVER_TIMEOUT : timeout).minusNanos(waitNanos);
       if (!remaining.isPositive()) {
-        if (isServerReachable && (currentGateway.isEmpty() || !request.tables().isEmpty())) {
+        if (isServerReachable
+            && (currentGateway.isEmpty()
+                || (!request.tables().isEmpty() && !login.get().isEmpty()))) {
           throw new QueryException(
               SqlState.CONNECTION_FAILURE,
               "source \"%s\" has had no gateway that reaches it for %d s, so the constraints of its partitions cannot be confirmed"

@@ -448,6 +448,29 @@ class CatalogServiceTest {
     assertThat(requestProof(driver, driver).get()).isEqualTo(new SourceProbe.Response(false, null));
   }
 
+  @Test
+  void sourceWithoutAnyLoginIsUnreachableAfterItsGatewayHasMoved() throws Exception {
+    ClusterConfig config = createConfig("b", TABLES);
+    var delegate = new FakeMembership(config, "n1", "n0", 1);
+    var hasGateway = new AtomicBoolean();
+    Membership membership =
+        Reflection.newProxy(
+            Membership.class,
+            (_, method, arguments) ->
+                method.getName().equals("findGateway") && !hasGateway.get()
+                    ? Optional.empty()
+                    : invokeMethod(method, delegate, arguments));
+    CompletableFuture<SourceProbe.Response> response =
+        startNode(config, "n1", membership, createRejectedDriver("08001", () -> true))
+            .getSourceProbe()
+            .sendRequest(createStaleRequest(config));
+    Thread.sleep(2_000);
+    // The new gateway, n0, never responds.
+    hasGateway.set(true);
+
+    assertThat(response.get()).isEqualTo(new SourceProbe.Response(false, null));
+  }
+
   private CompletableFuture<SourceProbe.Response> requestProof(
       SourceDriver gatewayDriver, SourceDriver callerDriver) throws IOException {
     ClusterConfig config = createConfig("b", TABLES);
