@@ -72,6 +72,70 @@ class DerivedTypesTest {
     assertThat(node.query("SELECT c FROM a.items WHERE names @> 'B'::citext")).isEqualTo("x");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "only the attribute names of a row type are recorded",
+      withExceptions = AssertionError.class)
+  void storedWholeRowKeepsItsScale() throws SQLException {
+    assertThat(
+            queryAfterDdl(
+                "rates",
+                "CREATE TABLE rates AS SELECT 1.499::numeric(9, 3) AS price",
+                "rates",
+                "ALTER TABLE rates ALTER price TYPE numeric(9, 0)",
+                "TABLE copy"))
+        .containsExactly("(1.499)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "any other definition of a domain is refused",
+      withExceptions = SQLException.class)
+  void temporaryTableSurvivesAWidenedDomain() throws SQLException {
+    String script =
+        "CREATE DOMAIN weight AS numeric(%d, 3); CREATE TABLE loads AS SELECT 1.499::weight;";
+    assertThat(
+            queryAfterDdl(
+                "loads",
+                script.formatted(9),
+                "weight",
+                "DROP TABLE loads; DROP DOMAIN weight;" + script.formatted(12),
+                "TABLE copy"))
+        .containsExactly("1.499");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a catalog query defines every temporary table",
+      withExceptions = SQLException.class)
+  void catalogQuerySurvivesAMissingCollationOfATemporaryTable() throws SQLException {
+    assertThat(
+            queryAfterDdl(
+                "staging",
+                "CREATE COLLATION german (provider = icu, locale = 'de'); CREATE TABLE staging (name text COLLATE german)",
+                "name",
+                "DROP TABLE staging",
+                "SELECT relname FROM pg_class WHERE relname = 'items'"))
+        .containsExactly("items");
+  }
+
+  /**
+   * Copies {@code target} of {@code table} into a temporary table before the source runs {@code
+   * ddl}.
+   */
+  private static List<String> queryAfterDdl(
+      String table, String definition, String target, String ddl, String sql) throws SQLException {
+    server.executeScript("a", definition);
+    node.awaitTable("a." + table);
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE copy AS SELECT %s FROM a.%s".formatted(target, table));
+      server.executeScript("a", "%s; CREATE TABLE changed_%s ()".formatted(ddl, table));
+      node.awaitTable("a.changed_" + table);
+      return TestCluster.queryRows(connection, sql);
+    }
+  }
+
   private static List<String> insertRow(String columns, String values) throws SQLException {
     try (Connection connection = node.connect("");
         var statement = connection.createStatement()) {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs {@code crosswind init} and {@code crosswind check} on two databases that have grown apart.
@@ -224,6 +225,24 @@ class InitAndCheckTest {
 
     Files.writeString(authorityFile, otherPem + issuerPem);
     assertThat(runCommand(directory, "check")).endsWith(": valid\n");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the subject is not compared with the node's ID",
+      withExceptions = AssertionError.class)
+  void checkRejectsTheCertificateOfAnotherNode() throws IOException {
+    writeConfiguration("security: {certificate_dir: certificates}\n");
+    runCommand(directory, "create-certificates");
+    Path configFile = directory.resolve("crosswind.yaml");
+    Files.writeString(configFile, Files.readString(configFile).replace("id: n0", "id: n1"));
+    for (String suffix : List.of(".crt", ".key")) {
+      Files.move(
+          directory.resolve("certificates/n0" + suffix),
+          directory.resolve("certificates/n1" + suffix));
+    }
+
+    assertThat(runCommand(directory, "check")).endsWith("exit code 1");
   }
 
   @Test

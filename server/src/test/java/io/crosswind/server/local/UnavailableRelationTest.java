@@ -22,6 +22,9 @@ class UnavailableRelationTest {
           List.of(),
           createTable("crm", "invoices", "id integer"),
           createTable("crm", "totals", "id integer"));
+  private static final QueryContext WITHOUT_TOTALS =
+      new QueryContext(
+          List.of(), List.of("totals"), List.of(), false, Map.of(), List.of(), false, false);
 
   @TempDir Path directory;
 
@@ -38,11 +41,7 @@ class UnavailableRelationTest {
       assertThat(resolveSchema(database, "TABLE invoices", "crm")).isEqualTo("crm");
       assertThat(resolveSchema(database, "SELECT invoices.id FROM crm.invoices", "public, crm"))
           .isEqualTo("crm");
-
-      var withoutView =
-          new QueryContext(
-              List.of(), List.of("totals"), List.of(), false, Map.of(), List.of(), false, false);
-      assertThat(resolveSchema(database, "TABLE totals", "public, crm", withoutView))
+      assertThat(resolveSchema(database, "TABLE totals", "public, crm", WITHOUT_TOTALS))
           .isEqualTo("crm");
     }
   }
@@ -76,6 +75,22 @@ class UnavailableRelationTest {
 
       assertThat(resolveSchema(database, "SELECT (NULL::invoices).* FROM totals", "public, crm"))
           .isEqualTo("source billing is unreachable");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "a context hides only views", withExceptions = AssertionError.class)
+  void tableThatWasAbsentAtTheSubmissionHidesNoRelation() {
+    try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
+      database.installCatalog(
+          createCatalog(
+              List.of(),
+              createTable("public", "totals", "id integer"),
+              createTable("crm", "totals", "id integer")),
+          Map.of());
+
+      assertThat(resolveSchema(database, "TABLE totals", "public, crm", WITHOUT_TOTALS))
+          .isEqualTo("crm");
     }
   }
 
