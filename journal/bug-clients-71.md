@@ -12,3 +12,5 @@ A literal such as `'now'` in `ON CONFLICT` is not replaced.
 **Test.** The script with `DEFAULT localtimestamp` in `TemporaryTableTest`, which failed without the fix.
 
 **Cost.** One more statement in the pipeline of such a query if it reads no source. Not measured.
+
+**First attempt.** Every stream kept its query for that time, and with it a catalog. `LongSessionTest.retainsNoCatalogInIdleSessions` caught that; only the input of a temporary table keeps it now.

@@ -277,8 +277,11 @@ public final class QueryDispatcher {
               "%s actual_ms=%d plan_switches=%d"
                   .formatted(estimate, report.actualMs(), report.switches().size()));
         };
-    return new RowStream(running, cancellation, running::close, endListener)
-        .withQueryTime(() -> Instant.ofEpochMilli(running.getReport().submittedEpochMs()));
+    var rows = new RowStream(running, cancellation, running::close, endListener);
+    // A client's portal outlives its query, and must not retain that query's catalog.
+    return request.origin().context().isTableInput()
+        ? rows.withQueryTime(() -> Instant.ofEpochMilli(running.getReport().submittedEpochMs()))
+        : rows;
   }
 
   List<String> explainQuery(
