@@ -108,6 +108,10 @@ public final class TypeBindings {
       return (hasCommonSource || Set.copyOf(current.labels()).containsAll(saved.labels()))
           && hasSameOrder(keptLabels, current.labels());
     }
+    // An earlier version's cached schema has a multirange as an opaque type.
+    if (saved.labels().isEmpty() && saved.memberTypes().isEmpty()) {
+      return hasCommonSource && !current.memberTypes().isEmpty();
+    }
     var members = Maps.difference(saved.memberTypes(), current.memberTypes());
     return hasCommonSource
         && members.entriesDiffering().isEmpty()

@@ -1,0 +1,13 @@
+# operations-92: the upgrade broke a saved view that names a multirange
+
+**Found by** an independent test of the fix of clients-70.
+
+**How it showed.** After an upgrade from 0.2.0, such a view failed with 55000, although no source had changed.
+
+**Cause.** The view's migration recorded the type from the old cached schema, where it is opaque. The next import defined it as a multirange.
+
+**Fix.** An opaque type may become a type with members at the same source.
+
+**Test.** `TypeBindingsTest`, which failed without the fix.
+
+**Cost.** None.
