@@ -6,8 +6,8 @@
 
 **Cause.** The view's migration recorded the type from the old cached schema, where it is opaque. The next import defined it as a multirange.
 
-**Fix.** An opaque type may become a type with members at the same source.
+**Fix.** A type may become a multirange of the same source, and a range's hash omits the name of its multirange. A first attempt required the new type to have members, which a multirange lacks; its test's fixture had the same mistake.
 
-**Test.** `TypeBindingsTest`, which failed without the fix.
+**Test.** `TypeBindingsTest` and `DerivedTypesTest.temporaryRangeSurvivesTheImportOfItsMultirange`.
 
 **Cost.** None.

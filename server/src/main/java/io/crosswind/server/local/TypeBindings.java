@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -26,6 +27,12 @@ public final class TypeBindings {
       EnumLabelBindings.TABLE_TYPES_SQL
           + " UNION SELECT format('COLLATION %s.%I', collnamespace::regnamespace, collname)"
           + " FROM pg_attribute JOIN pg_collation ON oid = attcollation WHERE attrelid = to_regclass($1)";
+
+  /** A multirange's definition creates nothing. */
+  private static final String MULTIRANGE_PREFIX = "SELECT ";
+
+  /** This part of a range's definition changes when its multirange is first imported. */
+  private static final Pattern MULTIRANGE_NAME = Pattern.compile(", MULTIRANGE_TYPE_NAME = .*");
 
   private TypeBindings() {}
 
@@ -81,14 +88,15 @@ public final class TypeBindings {
         .filter(saved -> {
           // PostgreSQL itself reports a missing object.
           UserType current = objects.get(saved.key());
-          return current != null && !isSameType(saved, createBinding(saved.key(), current));
+          return current != null && !isSameType(saved, current);
         })
         .map(TypeBinding::key)
         .toList();
   }
 
   /** Returns whether ALTER statements, or a merge of enums, can explain each difference. */
-  private static boolean isSameType(TypeBinding saved, TypeBinding current) {
+  private static boolean isSameType(TypeBinding saved, UserType type) {
+    TypeBinding current = createBinding(saved.key(), type);
     if (saved.definitionHash() == current.definitionHash()) {
       return true;
     }
@@ -109,8 +117,8 @@ public final class TypeBindings {
           && hasSameOrder(keptLabels, current.labels());
     }
     // An earlier version's cached schema has a multirange as an opaque type.
-    if (saved.labels().isEmpty() && saved.memberTypes().isEmpty()) {
-      return hasCommonSource && !current.memberTypes().isEmpty();
+    if (type.definition().startsWith(MULTIRANGE_PREFIX)) {
+      return hasCommonSource;
     }
     var members = Maps.difference(saved.memberTypes(), current.memberTypes());
     return hasCommonSource
@@ -156,7 +164,9 @@ public final class TypeBindings {
     type.members().forEach(member -> memberTypes.put(member.name(), member.type().name()));
     return new TypeBinding(
         key,
-        Hashing.farmHashFingerprint64().hashUnencodedChars(type.definition()).asLong(),
+        Hashing.farmHashFingerprint64()
+            .hashUnencodedChars(MULTIRANGE_NAME.matcher(type.definition()).replaceFirst(""))
+            .asLong(),
         new TreeMap<>(type.sourceNames()),
         type.labels(),
         memberTypes,

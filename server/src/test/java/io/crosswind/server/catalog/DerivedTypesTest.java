@@ -46,6 +46,18 @@ class DerivedTypesTest {
   }
 
   @Test
+  void temporaryRangeSurvivesTheImportOfItsMultirange() throws SQLException {
+    assertThat(
+            queryAfterDdl(
+                "shifts",
+                "CREATE TYPE timerange AS RANGE (subtype = time); CREATE TABLE shifts AS SELECT 'empty'::timerange AS shift",
+                "shift",
+                "CREATE TABLE depots (hours timemultirange)",
+                "TABLE copy"))
+        .containsExactly("empty");
+  }
+
+  @Test
   void usesConstantDefaultsOfTypesWithModifiers() throws SQLException {
     assertThat(insertRow("o optional, p padded, d duration", "DEFAULT VALUES"))
         .containsExactly("null|a  |00:00:02");

@@ -3,11 +3,9 @@ package io.crosswind.server.local;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.crosswind.planner.schema.UserType;
-import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.query.TypeBinding;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class TypeBindingsTest {
@@ -23,16 +21,8 @@ class TypeBindingsTest {
     var multirange =
         new UserType(
             NAME,
-            "SELECT",
-            Map.of("a", NAME),
-            List.of(),
-            null,
-            false,
-            Set.of(),
-            Map.of(),
-            List.of(new UserType.Member("", ValueType.of("public.timerange"))),
-            Set.of(),
-            false);
+            "SELECT CAST(NULL AS %s) @> CAST(NULL AS public.timerange)".formatted(NAME),
+            Map.of("a", NAME));
     TypeBindings.checkBindings(
         List.of(
             new TypeBinding(
