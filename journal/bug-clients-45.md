@@ -1,4 +1,4 @@
-# clients-45: a temporary table ignored an imported domain's DEFAULT and NOT NULL (partly open)
+# clients-45: a temporary table ignored an imported domain's DEFAULT and NOT NULL
 
 **Found by** an independent test of the clients.
 
@@ -15,14 +15,14 @@ Those built from immutable built-in functions are now imported apart, if all of 
 values that those writes and `ALTER TABLE` add, also in arrays and fields, and fails with 23514 (see clients-80). A table constraint would
 have refused an `UPDATE` of another column beside a stored violation.
 
-What remains: a constraint with a source's own function or type, or a function that is not immutable, is skipped by those writes. A node lacks that
+What remained until bug-domain-writes.md: a constraint with a source's own function or type, or a function that is not immutable, is skipped by those writes. A node lacks that
 function and the tables that it may read. Sending each value to the source would break the promise that sources see a temporary table only in the
 statements that join it, and refusing the write would fail programs that store valid values, so neither was built. A parameter of the domain's type, a
 column that `INSERT ... SELECT` omits, and that statement's `ON CONFLICT` skip NOT NULL and both kinds of constraint.
 
 **Test.** `ImportedTypesTest.temporaryTableUsesTheDefaultsOfDomains` and `temporaryTableRefusesNullForANotNullDomain`, which failed without the fix.
 So did `TemporaryTableTypesTest.temporaryTableChecksNewValuesAgainstNonStrictAndUnvalidatedConstraints`.
-`ImportedTypesTest.temporaryTableRefusesAValueThatAFunctionOfTheSourceRejects` shows what remains.
+`ImportedTypesTest.temporaryTableRefusesAValueThatAFunctionOfTheSourceRejects` showed what remained.
 
 **Cost.** An insert that needs a default such as `now()` fails, where it stored NULL. Cached schemas have version 5; versions 3 and 4 are still read.
 A write takes one more round trip to the private PostgreSQL, and two scans of its rows for each such constraint. Not measured.

@@ -11,9 +11,9 @@ So did `SET list[3] = 1` and `SET pair.a = 1` for the NULLs that they imply.
 **Fix.** It records the stored values before the write, and evaluates the constraints only for new ones. A value that another column, field or array
 element of the domain had is taken for a copy. NULL elements and fields are skipped.
 
-What remains: a constant that equals such a value is accepted too, and so is an explicit NULL element or field, as before clients-45.
+A constant that equals such a value was accepted too, and so was an explicit NULL element or field. bug-domain-writes.md replaced this design.
 
 **Test.** `TemporaryTableTypesTest.writeDoesNotCheckStoredDomainValuesAgain` and `partialAssignmentDoesNotCheckImplicitNulls`, whose kinds of statement failed without the fix.
-`updateChecksAConstantThatEqualsAViolationInAnotherColumn` and `updateChecksAnExplicitNullElement` show what remains.
+`updateChecksAConstantThatEqualsAViolationInAnotherColumn` and `updateChecksAnExplicitNullElement` showed those gaps.
 
 **Cost.** Such a write copies the distinct values into a table of the private PostgreSQL and sorts its rows, once per constraint. Not measured.

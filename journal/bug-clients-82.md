@@ -1,4 +1,4 @@
-# clients-82: a temporary table's missing collation fails other statements (open)
+# clients-82: a temporary table's missing collation fails other statements
 
 **Found by** an independent test of the fix of clients-72.
 
@@ -6,6 +6,10 @@
 
 **Cause.** Only the types of columns are checked before a temporary table is defined.
 
-**Not fixed.** No fix was attempted.
+**Fix.** Those statements try each table's definition, and define the placeholder if it fails. This replaces the list of missing types,
+and also covers a renamed enum label or a dropped field in a default, constraint or index.
 
-**Test.** `DerivedTypesTest.catalogQuerySurvivesAMissingCollationOfATemporaryTable`, expected to fail.
+**Test.** `DerivedTypesTest.catalogQuerySurvivesAMissingCollationOfATemporaryTable` and
+`TemporaryTableTypesTest.defaultWithARenamedLabelAffectsNoOtherStatement`, which failed without the fix.
+
+**Cost.** One subtransaction for each temporary table in those statements; not measured.

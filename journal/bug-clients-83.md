@@ -1,4 +1,4 @@
-# clients-83: a source's DDL rounds whole rows in a temporary table (open)
+# clients-83: a source's DDL rounds whole rows in a temporary table
 
 **Found by** an independent test of the fix of clients-70.
 
@@ -6,6 +6,10 @@
 
 **Cause.** For a relation's row type, only the attribute names are recorded.
 
-**Not fixed.** No fix was attempted.
+**Fix.** The table also records the column types, and fails with 55000 unless each new type holds every old value (`LosslessTypeChanges`).
 
-**Test.** `DerivedTypesTest.storedWholeRowKeepsItsScale`, expected to fail.
+**Open.** PostgreSQL refuses the `ALTER` and keeps answering. A node has only the current row type to parse the stored text with.
+
+**Test.** `DerivedTypesTest.storedWholeRowIsNeverRounded`, which failed without the fix. `storedWholeRowKeepsItsScale` is expected to fail.
+
+**Cost.** A narrower type is an error even if the stored values fit it. Each use of such a table takes one more local lookup; not measured.

@@ -8,8 +8,10 @@
 
 **Fix.** A cast is dropped only if it has no modifier or the domain's own; any other default fails with 0A000. NULL is a constant default.
 
-**Open.** The NULLs and the multirange. No fix was attempted.
+The NULLs are refused since bug-domain-writes.md.
 
-**Test.** `DerivedTypesTest`: two tests that failed without the fix, and two expected failures.
+**Open.** The multirange. No fix was attempted: its range would change from an opaque type to a range, which the views that are saved with it take for another type.
+
+**Test.** `DerivedTypesTest`: three tests that failed without the fix, and one expected failure.
 
 **Cost.** None.

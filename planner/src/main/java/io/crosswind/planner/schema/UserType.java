@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *     #COMPUTED_DEFAULT}
  * @param isNotNull whether it is a domain with NOT NULL, which {@code definition} lacks
  * @param writeConstraints those of a domain that {@code definition} lacks, that all its sources
- *     have, and that a node can evaluate for new values
+ *     have, and that apply to new values
  */
 public record UserType(
     String name,
@@ -54,7 +54,16 @@ public record UserType(
   public record Cast(String otherType, boolean isOutput) {}
 
   /** A CHECK constraint of a domain. {@code expression} refers to {@code VALUE}. */
-  public record Constraint(String name, String expression, boolean dependsOnLocale) {}
+  public record Constraint(String name, String expression, boolean dependsOnLocale) {
+    /**
+     * Returns whether only a source can evaluate the constraint. Then {@code expression} is a
+     * substitute that ends in {@code OR NULL}, and is true only for values that are certain to
+     * pass.
+     */
+    public boolean needsSource() {
+      return expression.endsWith(" OR NULL");
+    }
+  }
 
   /** Creates a type without write constraints. */
   public UserType(

@@ -5,6 +5,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.query.QueryContext;
+import io.crosswind.server.query.TypeBinding;
 import io.crosswind.server.query.ViewDefinition;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,9 @@ import java.util.stream.Collectors;
  * views and temporary tables store such text.
  */
 public final class AttributeBindings {
+  /** Precedes the name in the key of a {@link TypeBinding} for a relation's row type. */
+  private static final String ROW_TYPE_PREFIX = "ROW TYPE ";
+
   private AttributeBindings() {}
 
   /** Returns the attribute names by type. {@link ViewEditor} adapts the row types of relations. */
@@ -44,16 +48,72 @@ public final class AttributeBindings {
         });
   }
 
-  /** Throws SQLSTATE 55000 if a type of {@code table} has other attributes. */
+  /**
+   * Returns the column types of each relation whose row type is in the definition of {@code
+   * quotedName}.
+   */
+  static List<TypeBinding> readRowTypeBindings(PipelineExecutor pipeline, String quotedName) {
+    return readColumnTypes(pipeline, EnumLabelBindings.TABLE_TYPES_SQL, quotedName)
+        .entrySet()
+        .stream()
+        .map(type ->
+            new TypeBinding(
+                ROW_TYPE_PREFIX + type.getKey(), 0, Map.of(), List.of(), type.getValue(), Map.of()))
+        .toList();
+  }
+
+  /**
+   * Throws SQLSTATE 55000 if a type of {@code table} has other attributes, or if the new type of a
+   * relation's column could change the values in its stored rows.
+   */
   public static void checkAttributes(
       PipelineExecutor pipeline, QueryContext.TableDefinition table) {
+    String hint = "drop temporary table \"%s\" and create it again".formatted(table.name());
     readCurrentAttributes(pipeline, table.attributeNames())
         .forEach((type, names) -> {
           if (!names.equals(table.attributeNames().get(type))) {
-            throw createChangeError(
-                type, "drop temporary table \"%s\" and create it again".formatted(table.name()));
+            throw createChangeError(type, hint);
           }
         });
+    for (TypeBinding saved : table.typeBindings()) {
+      if (saved.key().startsWith(ROW_TYPE_PREFIX)) {
+        String type = saved.key().substring(ROW_TYPE_PREFIX.length());
+        readColumnTypes(pipeline, "SELECT $1::text", type)
+            .getOrDefault(type, Map.of())
+            .forEach((column, columnType) -> {
+              if (!LosslessTypeChanges.isLossless(
+                  saved.memberTypes().getOrDefault(column, ""), columnType)) {
+                throw createChangeError(type, hint);
+              }
+            });
+      }
+    }
+  }
+
+  /**
+   * Returns the types by row type and column, under names that do not depend on the search path.
+   */
+  private static Map<String, Map<String, String>> readColumnTypes(
+      PipelineExecutor pipeline, String typesSql, String parameter) {
+    String sql =
+        """
+        SELECT name, attname, CASE WHEN atttypid < 16384 THEN replace(format_type(atttypid, atttypmod), 'pg_catalog.', '')
+            ELSE (pg_identify_object('pg_type'::regclass, atttypid, 0)).identity END
+        FROM (%s) AS types (name)
+          JOIN pg_type t ON t.oid = to_regtype(name) JOIN pg_class c ON c.oid = typrelid AND relkind <> 'c'
+          JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped\
+        """
+            .formatted(typesSql);
+    return pipeline
+        .executePipeline(List.of(Command.of(sql, parameter)))
+        .getFirst()
+        .getRows()
+        .stream()
+        .collect(
+            Collectors.groupingBy(
+                row -> row.getString(0),
+                TreeMap::new,
+                Collectors.toMap(row -> row.getString(1), row -> row.getString(2))));
   }
 
   private static QueryException createChangeError(String type, String hint) {

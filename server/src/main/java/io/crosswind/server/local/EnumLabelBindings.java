@@ -26,7 +26,7 @@ public final class EnumLabelBindings {
   private static final CharMatcher ESCAPE_CHARACTERS = CharMatcher.anyOf("\"\\");
 
   /** The types that a subquery returns, and the types that those consist of. */
-  private static final String TYPES_SQL =
+  static final String TYPES_SQL =
       """
       WITH RECURSIVE used (id) AS (
         %s
@@ -43,14 +43,15 @@ public final class EnumLabelBindings {
               + " WHERE ev_class = to_regclass($1) AND refclassid = 'pg_type'::regclass");
 
   /** The types of a table's columns, and those in its defaults, constraints and indexes. */
-  static final String TABLE_TYPES_SQL =
-      TYPES_SQL.formatted(
-          """
-          SELECT atttypid FROM pg_attribute WHERE attrelid = to_regclass($1)
-          UNION SELECT on_type.refobjid FROM pg_depend on_table JOIN pg_depend on_type USING (classid, objid)
-            WHERE on_table.refclassid = 'pg_class'::regclass AND on_table.refobjid = to_regclass($1)
-              AND on_type.refclassid = 'pg_type'::regclass\
-          """);
+  static final String DIRECT_TABLE_TYPES_SQL =
+      """
+      SELECT atttypid FROM pg_attribute WHERE attrelid = to_regclass($1)
+      UNION SELECT on_type.refobjid FROM pg_depend on_table JOIN pg_depend on_type USING (classid, objid)
+        WHERE on_table.refclassid = 'pg_class'::regclass AND on_table.refobjid = to_regclass($1)
+          AND on_type.refclassid = 'pg_type'::regclass\
+      """;
+
+  static final String TABLE_TYPES_SQL = TYPES_SQL.formatted(DIRECT_TABLE_TYPES_SQL);
 
   private EnumLabelBindings() {}
 
@@ -91,7 +92,7 @@ public final class EnumLabelBindings {
   public static void checkLabels(QueryContext.TableDefinition table, Catalog catalog) {
     String hint = "drop temporary table \"%s\" and create it again".formatted(table.name());
     checkLabels(table.enumLabels(), catalog, hint);
-    TypeBindings.checkBindings(table.typeBindings(), catalog, hint);
+    TypeBindings.checkTableBindings(table.typeBindings(), catalog, hint);
   }
 
   private static void checkLabels(Map<String, String> savedLabels, Catalog catalog, String hint) {

@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detects that a name in a saved view or temporary table now stands for another type or collation.
@@ -48,7 +50,10 @@ public final class TypeBindings {
 
   public static List<TypeBinding> readTableBindings(
       PipelineExecutor pipeline, String quotedName, Catalog catalog) {
-    return readBindings(pipeline, Command.of(TABLE_OBJECTS_SQL, quotedName), "", catalog);
+    return Stream.concat(
+            readBindings(pipeline, Command.of(TABLE_OBJECTS_SQL, quotedName), "", catalog).stream(),
+            AttributeBindings.readRowTypeBindings(pipeline, quotedName).stream())
+        .toList();
   }
 
   /**
@@ -77,6 +82,40 @@ public final class TypeBindings {
           "%s now has another definition, or is that of another source; %s"
               .formatted(keys.getFirst(), hint));
     }
+  }
+
+  /**
+   * Like {@link #checkBindings}, but stored values stay valid if a base type or attribute is
+   * widened.
+   */
+  static void checkTableBindings(List<TypeBinding> bindings, Catalog catalog, String hint) {
+    if (!bindings.isEmpty()) {
+      Map<String, UserType> objects = TypeInstaller.mapObjects(catalog);
+      checkBindings(
+          bindings.stream().map(saved -> widenMembers(saved, objects.get(saved.key()))).toList(),
+          catalog,
+          hint);
+    }
+  }
+
+  private static TypeBinding widenMembers(TypeBinding saved, @Nullable UserType current) {
+    if (current == null) {
+      return saved;
+    }
+    Map<String, String> memberTypes = new TreeMap<>(saved.memberTypes());
+    for (UserType.Member member : current.members()) {
+      String newType = member.type().name();
+      memberTypes.computeIfPresent(
+          member.name(),
+          (_, oldType) -> LosslessTypeChanges.isLossless(oldType, newType) ? newType : oldType);
+    }
+    return new TypeBinding(
+        saved.key(),
+        saved.definitionHash(),
+        saved.sourceNames(),
+        saved.labels(),
+        memberTypes,
+        saved.labelsById());
   }
 
   private static List<String> listChangedKeys(List<TypeBinding> bindings, Catalog catalog) {

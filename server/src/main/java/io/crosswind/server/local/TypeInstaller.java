@@ -104,13 +104,19 @@ final class TypeInstaller {
 
   private void createObject(UserType object) {
     server.executeScriptAsOwner(defineSchema(findName(object.name()).group(1)));
-    if (object.definition().startsWith("CREATE DOMAIN ")) {
+    boolean isDomain = object.definition().startsWith("CREATE DOMAIN ");
+    if (isDomain) {
       // Its constraints are a source's text, so the protocol must limit it to one statement.
       server.executeAsOwner(object.definition());
     } else {
       server.executeScriptAsOwner(object.definition());
     }
     typeOids.assignOids(server, object);
+    if (isDomain) {
+      // DomainConstraints alters it under this role.
+      server.executeAsOwner(
+          "ALTER DOMAIN %s OWNER TO %s".formatted(object.name(), LocalServer.SCHEMA_ROLE));
+    }
   }
 
   /** Returns why a type or collation that {@code definition} uses could not be created. */

@@ -111,4 +111,8 @@ public final class Command {
     copyInput = producer;
     return this;
   }
+
+  public String getSql() {
+    return sql;
+  }
 }

@@ -4,7 +4,9 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
-import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Routine;
+import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -95,6 +97,11 @@ public final class LocalEvaluator {
         readsCatalog
             ? database.replaceTransientOids(request.query(), request.parameterValues())
             : request.query();
+    if (request.origin().context().isTableInput()) {
+      query =
+          query.withRelation(
+              Relations.rewriteScalars(query.relation(), LocalEvaluator::replaceStatementTime));
+    }
     Spool spool = spoolFactory.createSpool(request.user());
     Command command =
         Command.of(query.printDirectSql(), request.parameterValues().toArray(String[]::new))
@@ -138,6 +145,18 @@ public final class LocalEvaluator {
               spool.close();
             })
         .withQueryTime(queryTime::get);
+  }
+
+  /** A write gives its defaults and constraints the query's {@code now()} for both functions. */
+  private static Scalar replaceStatementTime(Scalar node) {
+    return node instanceof Scalar.Call(var routine, var arguments, var type)
+            && routine.schema() == null
+            && routine.name().equals("statement_timestamp")
+        ? new Scalar.Call(
+            new Routine(routine.syntax(), "now", "now", List.of(), routine.volatility(), true),
+            arguments,
+            type)
+        : node;
   }
 
   /** Runs a small query that reads no source, and returns each column as an array literal. */
@@ -322,35 +341,6 @@ public final class LocalEvaluator {
             context == null
                 ? database.runAndRollBack(token, action)
                 : database.runAsUser(context, user, token, action));
-  }
-
-  /** Returns those of {@code types} that are no longer imported. */
-  List<ValueType> listMissingTypes(
-      List<ValueType> types, String user, CancellationToken cancellation) {
-    List<String> unlistedNames =
-        types.stream()
-            .filter(type ->
-                Types.isUserDefined(type)
-                    && getCatalog().userTypes().stream()
-                        .noneMatch(
-                            imported -> imported.name().equals(Types.getElementType(type).name())))
-            .map(ValueType::name)
-            .toList();
-    if (unlistedNames.isEmpty()) {
-      return List.of();
-    }
-    // The catalog also omits the row types of relations.
-    Command lookup =
-        Command.of(
-            "SELECT name FROM unnest($1::text[]) AS name WHERE to_regtype(name) IS NULL",
-            ArrayLiterals.encodeStrings(unlistedNames));
-    return runAndRollBack(
-            null, user, 0, cancellation, pipeline -> pipeline.executePipeline(List.of(lookup)))
-        .getFirst()
-        .getRows()
-        .stream()
-        .map(row -> ValueType.of(row.getString(0)))
-        .toList();
   }
 
   Catalog getCatalog() {

@@ -252,10 +252,7 @@ public final class QueryDispatcher {
       return evaluator.startQuery(
           authorized,
           listsTables
-              ? temporaryTables.listDefinitions(
-                  evaluator.listMissingTypes(
-                      temporaryTables.listColumnTypes(), client.userName(), cancellation),
-                  "CREATE TABLE %s ()"::formatted)
+              ? temporaryTables.listDefinitions("CREATE TABLE %s ()"::formatted)
               : List.of(),
           config.get().limits().queryTimeoutMs(),
           cancellation);

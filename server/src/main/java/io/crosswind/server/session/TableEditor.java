@@ -1,5 +1,6 @@
 package io.crosswind.server.session;
 
+import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.dialect.ExactText;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -11,6 +12,8 @@ import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.lexer.SqlLexer;
+import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.local.AttributeBindings;
 import io.crosswind.server.local.EnumLabelBindings;
 import io.crosswind.server.local.LocalSettings;
@@ -25,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -46,13 +50,31 @@ record TableEditor(
       Pattern.compile(
           "ALTER TABLE %1$s ADD CONSTRAINT %1$s CHECK ".formatted("(?:\"[^\"]*+\"|[^\" ])++"));
 
+  private static final Pattern NOW_WORD = Pattern.compile("(?i)\\bnow\\b");
+
   /** What a statement may do. */
   enum Effect {
-    /** Its rows are a query's, in which an outer join may give NULL for a NOT NULL domain. */
-    ADDS_QUERY_ROWS,
     ADDS_ROWS,
     CHANGES_ROWS
   }
+
+  /**
+   * An INSERT whose query has returned {@code rows}.
+   *
+   * @param inputTypes the types that parse the text of {@code rows}
+   * @param queryTypes the types of the query's columns, which may be domains over {@code
+   *     inputTypes}
+   * @param readsSourceClock whether the query's {@code now()} may be that of a statement at a
+   *     source
+   */
+  record QueryInsert(
+      String prefix,
+      String conflictClause,
+      List<String> inputTypes,
+      List<ValueType> queryTypes,
+      ConstantRows rows,
+      Instant queryTime,
+      boolean readsSourceClock) {}
 
   record Outcome(TemporaryTable table, List<String> commandTags) {}
 
@@ -116,22 +138,23 @@ record TableEditor(
 
   /** Runs {@code executions}, which change only the rows of {@code table}. */
   Outcome changeRows(TemporaryTable table, Effect effect, List<Command> executions) {
-    return changeRows(table, effect, executions, UnaryOperator.identity());
+    return changeRows(
+        table,
+        effect,
+        UnaryOperator.identity(),
+        pipeline -> executeCheckedCommands(table, executions, pipeline));
   }
 
   private Outcome changeRows(
       TemporaryTable table,
       Effect effect,
-      List<Command> executions,
-      UnaryOperator<String> clockBinder) {
+      UnaryOperator<String> clockBinder,
+      Function<PipelineExecutor, List<String>> write) {
     boolean keepsRows = effect != Effect.CHANGES_ROWS && !table.schema().hasUniqueKey();
     TemporaryTable loaded = keepsRows ? table.withRows(ConstantRows.EMPTY) : table;
     List<Command> commands =
         loadTable(loaded, TableEditor::formatUnvalidatedConstraint, clockBinder);
     Catalog catalog = evaluator.getCatalog();
-    if (effect != Effect.ADDS_QUERY_ROWS) {
-      commands.addAll(listDomainChecks(table, catalog));
-    }
     return evaluator.runAndRollBack(
         null,
         user,
@@ -140,14 +163,7 @@ record TableEditor(
         pipeline -> {
           AttributeBindings.checkAttributes(pipeline, table.schema().definition());
           pipeline.executePipeline(commands);
-          DomainWriteCheck domainCheck =
-              effect == Effect.ADDS_QUERY_ROWS
-                  ? null
-                  : new DomainWriteCheck(pipeline, catalog, loaded, createSessionSettings());
-          List<String> commandTags = executeClientCommands(executions, pipeline);
-          if (domainCheck != null) {
-            domainCheck.checkTable(table);
-          }
+          List<String> commandTags = write.apply(pipeline);
           TemporaryTable changed =
               readTable(
                   table.schema().addEnumLabels(pipeline, catalog),
@@ -161,31 +177,101 @@ record TableEditor(
   }
 
   /**
-   * Inserts a query's rows with {@code queryTime} as the clock of the defaults, the constraints and
-   * {@code conflictClause}, from which {@code insertFactory} creates the statement.
+   * Inserts a query's rows with its time as the clock of the defaults, the constraints and ON
+   * CONFLICT.
    */
-  Outcome insertQueryRows(
-      TemporaryTable table,
-      Function<String, Command> insertFactory,
-      String conflictClause,
-      Instant queryTime) {
-    UnaryOperator<String> clockBinder = sql -> QueryClock.bindDefinition(sql, queryTime);
-    String boundClause = WriteParser.bindClock(conflictClause, queryTime);
+  Outcome insertQueryRows(TemporaryTable table, QueryInsert insert) {
     try {
-      return changeRows(
-          table, Effect.ADDS_QUERY_ROWS, List.of(insertFactory.apply(boundClause)), clockBinder);
+      return insertQueryRows(
+          table,
+          insert,
+          WriteParser.bindClock(insert.conflictClause(), insert.queryTime()),
+          sql -> QueryClock.bindDefinition(sql, insert.queryTime()));
     } catch (QueryException failure) {
-      boolean readsClock =
-          !boundClause.equals(conflictClause)
-              || table.schema().listStatements().stream()
-                  .anyMatch(sql -> !clockBinder.apply(sql).equals(sql));
-      if (!readsClock || !failure.getError().sqlState().equals(SqlState.CHECK_VIOLATION)) {
+      // A source's now() and the literal 'now' are later than queryTime.
+      boolean readsLaterTime =
+          insert.readsSourceClock()
+              || SqlLexer.tokenizeSql(insert.conflictClause()).stream()
+                  .anyMatch(token ->
+                      token.kind() == SqlToken.Kind.STRING
+                          && NOW_WORD.matcher(token.value()).find());
+      if (!readsLaterTime || !failure.getError().sqlState().equals(SqlState.CHECK_VIOLATION)) {
         throw failure;
       }
-      // A source's now(), statement_timestamp() and the literal 'now' are later than queryTime.
-      return changeRows(
-          table, Effect.ADDS_QUERY_ROWS, List.of(insertFactory.apply(conflictClause)));
+      return insertQueryRows(table, insert, insert.conflictClause(), UnaryOperator.identity());
     }
+  }
+
+  private Outcome insertQueryRows(
+      TemporaryTable table,
+      QueryInsert insert,
+      String conflictClause,
+      UnaryOperator<String> clockBinder) {
+    boolean computesValues =
+        !conflictClause.isBlank() || insert.inputTypes().size() < table.columns().size();
+    return changeRows(
+        table,
+        Effect.ADDS_ROWS,
+        clockBinder,
+        pipeline -> {
+          if (computesValues) {
+            var domainCheck =
+                new DomainWriteCheck(pipeline, evaluator.getCatalog(), table, conflictClause);
+            if (domainCheck.hasConstraints()) {
+              String sql =
+                  String.join("\n", insert.prefix(), stageRows(insert, pipeline), conflictClause);
+              return domainCheck.runWrite(
+                  clockBinder,
+                  createSessionSettings(),
+                  () -> executeClientCommands(List.of(Command.of(sql)), pipeline));
+            }
+          }
+          return executeClientCommands(
+              List.of(
+                  createInsert(
+                      insert.prefix(), insert.inputTypes(), insert.rows(), conflictClause)),
+              pipeline);
+        });
+  }
+
+  /**
+   * Parses the rows of {@code insert} into a staging table, which {@link DomainWriteCheck} must not
+   * check, and returns the query that reads them in order.
+   */
+  private static String stageRows(QueryInsert insert, PipelineExecutor pipeline) {
+    String table = TemporaryTable.formatSqlName("staging_" + UUID.randomUUID());
+    var columns = new StringJoiner(", ");
+    var definition =
+        new StringJoiner(", ", "CREATE TABLE " + table + " (", ", row_index pg_catalog.int8)");
+    for (int index = 0; index < insert.inputTypes().size(); index++) {
+      ValueType type = insert.queryTypes().get(index);
+      columns.add("c" + index);
+      definition.add(
+          "c"
+              + index
+              + " "
+              + (Types.isUserDefined(type) ? type.name() : insert.inputTypes().get(index)));
+    }
+    pipeline.executePipeline(
+        List.of(
+            Command.of(definition.toString()),
+            createInsert(
+                "INSERT INTO %s SELECT *, pg_catalog.row_number() OVER () FROM (".formatted(table),
+                insert.inputTypes(),
+                insert.rows(),
+                ") AS parsed")));
+    return "SELECT %s FROM %s ORDER BY row_index".formatted(columns, table);
+  }
+
+  /** All {@code executions} have the same text. */
+  private List<String> executeCheckedCommands(
+      TemporaryTable table, List<Command> executions, PipelineExecutor pipeline) {
+    return new DomainWriteCheck(
+            pipeline, evaluator.getCatalog(), table, executions.getFirst().getSql())
+        .runWrite(
+            UnaryOperator.identity(),
+            createSessionSettings(),
+            () -> executeClientCommands(executions, pipeline));
   }
 
   /**
@@ -204,9 +290,7 @@ record TableEditor(
 
     // Unlike a table without columns, a sequence is an error in LIKE and INHERIT.
     otherTables
-        .listDefinitions(
-            evaluator.listMissingTypes(otherTables.listColumnTypes(), user, cancellation),
-            "CREATE SEQUENCE %s"::formatted)
+        .listDefinitions("CREATE SEQUENCE %s"::formatted)
         .forEach(definition -> commands.add(Command.of(definition)));
     commands.addAll(
         loadTable(table, TableEditor::formatValidatedConstraint, UnaryOperator.identity()));
@@ -220,17 +304,17 @@ record TableEditor(
             pipeline -> {
               AttributeBindings.checkAttributes(pipeline, table.schema().definition());
               pipeline.executePipeline(commands);
-              var domainCheck =
-                  new DomainWriteCheck(pipeline, catalog, table, createSessionSettings());
-              executeClientCommands(List.of(Command.of(sql)), pipeline);
-              TemporaryTable result =
-                  readTable(
-                      TemporaryTableSchema.readSchema(newName, pipeline, catalog),
-                      table.onCommit(),
-                      pipeline,
-                      catalog);
-              domainCheck.checkTable(result);
-              return result;
+              List<Command> executions = List.of(Command.of(sql));
+              // CREATE TABLE stores no value, and must keep the role of likeContext.
+              var _ =
+                  table.columns().isEmpty()
+                      ? executeClientCommands(executions, pipeline)
+                      : executeCheckedCommands(table, executions, pipeline);
+              return readTable(
+                  TemporaryTableSchema.readSchema(newName, pipeline, catalog),
+                  table.onCommit(),
+                  pipeline,
+                  catalog);
             });
     checkRestorable(changed);
     checkExpressionCasts(table, UtilityExpressions.listColumnConversions(sql));
@@ -271,30 +355,6 @@ record TableEditor(
               action.accept(new SourceCastCheck(pipeline, catalog));
               return table;
             });
-  }
-
-  /** An imported domain lacks its NOT NULL, so a column gets it unless it already holds a NULL. */
-  private static List<Command> listDomainChecks(TemporaryTable table, Catalog catalog) {
-    List<Command> commands = new ArrayList<>();
-    for (int index = 0; index < table.columns().size(); index++) {
-      if (isNotNullDomain(table.schema().columnTypes().get(index), catalog)) {
-        String body =
-            "BEGIN ALTER TABLE %s ALTER %s SET NOT NULL; EXCEPTION WHEN not_null_violation THEN NULL; END"
-                .formatted(table.getSqlName(), SqlText.quoteIdentifier(table.columns().get(index)));
-        commands.add(Command.of("DO " + SqlText.quoteLiteral(body)));
-      }
-    }
-    return commands;
-  }
-
-  private static boolean isNotNullDomain(ValueType type, Catalog catalog) {
-    return catalog.userTypes().stream()
-        .filter(userType -> userType.name().equals(type.name()))
-        .anyMatch(userType ->
-            userType.isNotNull()
-                || userType.members().stream()
-                    .anyMatch(
-                        base -> base.name().isEmpty() && isNotNullDomain(base.type(), catalog)));
   }
 
   /** Each later write restores the table alone, so it must not depend on another one. */

@@ -1,13 +1,16 @@
 package io.crosswind.server.session;
 
+import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.postgres.Command;
+import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.session.TableEditor.Effect;
@@ -15,7 +18,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -24,6 +26,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Executes one session's writes of temporary tables. */
@@ -217,20 +220,29 @@ final class TableWriter {
         collector.accept(batch);
         memory.addBytes(batch.getByteCount());
       });
-      Instant now = Objects.requireNonNull(portal.rows).getQueryTime();
-      ConstantRows rows = collector.toRows(types.size());
-      TableEditor.Outcome outcome =
-          editor
-              .get()
-              .insertQueryRows(
-                  table,
-                  clause -> TableEditor.createInsert(prefix, types, rows, clause),
-                  conflictClause,
-                  now);
-      return storeInsert(outcome, memory);
+      AnalyzedQuery query = portal.prepared.getQuery();
+      var insert =
+          new TableEditor.QueryInsert(
+              prefix,
+              conflictClause,
+              types,
+              query.relation().columns().stream().map(Scalar::type).toList(),
+              collector.toRows(types.size()),
+              Objects.requireNonNull(portal.rows).getQueryTime(),
+              readsSourceClock(query));
+      return storeInsert(editor.get().insertQueryRows(table, insert), memory);
     } catch (QueryException failure) {
       throw new QueryException(failure.getError().withoutPosition(), failure);
     }
+  }
+
+  private boolean readsSourceClock(AnalyzedQuery query) {
+    // A prepared query does not retain its catalog.
+    Catalog catalog = editor.get().evaluator().getCatalog();
+    return query.tables().stream()
+        .flatMap(name -> Stream.ofNullable(catalog.tables().get(name)))
+        .flatMap(table -> table.partitions().stream())
+        .anyMatch(partition -> partition.table().traits().readsClock());
   }
 
   List<String> changeTable(Statement.ChangeTable change, List<Portal> portals) {

@@ -1,11 +1,10 @@
 package io.crosswind.server.session;
 
 import com.google.common.base.Ascii;
-import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.query.QueryContext;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,29 +48,31 @@ record TemporaryTables(Map<String, TemporaryTable> tablesByName) {
     return tablesByName.values().stream().mapToLong(TemporaryTable::countBytes).sum();
   }
 
-  List<ValueType> listColumnTypes() {
-    return tablesByName.values().stream()
-        .flatMap(table -> table.schema().columnTypes().stream())
-        .distinct()
-        .toList();
-  }
-
   /**
    * Returns the statements after which the catalog lists the tables for every role.
    *
-   * @param placeholderFormatter returns the statement that occupies the quoted name of a table with
-   *     a column of one of {@code missingTypes}
+   * @param placeholderFormatter returns the statement that occupies the quoted name of a table
+   *     whose definition names a type, collation, field or enum label that no longer exists
    */
-  List<String> listDefinitions(
-      List<ValueType> missingTypes, UnaryOperator<String> placeholderFormatter) {
+  List<String> listDefinitions(UnaryOperator<String> placeholderFormatter) {
     return tablesByName.values().stream()
         .flatMap(table ->
-            Stream.concat(
-                Collections.disjoint(table.schema().columnTypes(), missingTypes)
-                    ? table.schema().listStatements().stream()
-                    : Stream.of(placeholderFormatter.apply(table.getSqlName())),
-                Stream.of("GRANT ALL ON %s TO PUBLIC".formatted(table.getSqlName()))))
+            Stream.of(
+                formatDefinition(table, placeholderFormatter.apply(table.getSqlName())),
+                "GRANT ALL ON %s TO PUBLIC".formatted(table.getSqlName())))
         .toList();
+  }
+
+  private static String formatDefinition(TemporaryTable table, String placeholderSql) {
+    var body = new StringBuilder("BEGIN ");
+    table
+        .schema()
+        .listStatements()
+        .forEach(sql -> body.append("EXECUTE ").append(SqlText.quoteLiteral(sql)).append("; "));
+    body.append(
+        "EXCEPTION WHEN syntax_error_or_access_rule_violation OR data_exception THEN EXECUTE %s; END"
+            .formatted(SqlText.quoteLiteral(placeholderSql)));
+    return "DO " + SqlText.quoteLiteral(body.toString());
   }
 
   /** Returns the tables that an identifier or a string of {@code sql} may name. */

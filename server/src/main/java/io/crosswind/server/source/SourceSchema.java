@@ -10,6 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +91,9 @@ public record SourceSchema(
       @Nullable String defaultSql,
       boolean isNotNull,
       List<UserType.Constraint> writeConstraints) {
+    private static final Pattern CONSTRAINT_CLAUSE =
+        Pattern.compile("(?s)^CONSTRAINT ((?:\"[^\"]*+\")++|\\S+) CHECK \\((.*)\\)$");
+
     /** A stored type may lack the last six components. */
     public Type {
       localeConstraints = Objects.requireNonNullElse(localeConstraints, List.of());
@@ -114,7 +120,16 @@ public record SourceSchema(
               labelIds,
               defaultSql,
               isNotNull,
-              writeConstraints.stream().filter(each -> !each.dependsOnLocale()).toList());
+              Stream.concat(
+                      writeConstraints.stream(),
+                      localeConstraints.stream().map(Type::parseLocaleConstraint))
+                  .toList());
+    }
+
+    private static UserType.Constraint parseLocaleConstraint(String clause) {
+      MatchResult match = CONSTRAINT_CLAUSE.matcher(clause).results().findFirst().orElseThrow();
+      String name = match.group(1).replaceAll("^\"|\"$", "").replace("\"\"", "\"");
+      return new UserType.Constraint(name, match.group(2), true);
     }
   }
 

@@ -31,8 +31,9 @@ class DerivedTypesTest {
         CREATE DOMAIN truncated AS varchar(9) DEFAULT 'abcdef'::varchar(3);
         CREATE DOMAIN optional AS varchar(3) DEFAULT NULL; CREATE DOMAIN padded AS char(3) DEFAULT 'a';
         CREATE DOMAIN duration AS interval(0) DEFAULT '1.6 s'; CREATE DOMAIN code AS text NOT NULL;
+        CREATE DOMAIN widened AS varchar(9) DEFAULT 'a'::varchar(20);
         CREATE EXTENSION citext; CREATE TYPE namerange AS RANGE (subtype = citext);
-        CREATE TABLE items (t truncated, o optional, p padded, d duration, c code, names namemultirange);
+        CREATE TABLE items (t truncated, o optional, p padded, d duration, c code, names namemultirange, w widened);
         INSERT INTO items (c, names) VALUES ('x', '{[a,c]}')
         """);
     node = new TestNode(directory.resolve("node"), server, List.of("a"), "");
@@ -64,13 +65,17 @@ class DerivedTypesTest {
   }
 
   @Test
+  void usesADefaultWhoseCastDoesNotTruncateIt() throws SQLException {
+    assertThat(insertRow("w widened", "DEFAULT VALUES")).containsExactly("a");
+  }
+
+  @Test
   void refusesADefaultWhoseCastHasAnotherModifier() {
     assertThatThrownBy(() -> insertRow("t truncated", "DEFAULT VALUES"))
         .hasFieldOrPropertyWithValue("SQLState", "0A000");
   }
 
   @Test
-  @ExpectedToFail(value = "only whole columns are checked", withExceptions = AssertionError.class)
   void refusesANullElementOfANotNullDomain() {
     assertThatThrownBy(() -> insertRow("codes code[]", "VALUES ('{NULL}')"))
         .hasFieldOrPropertyWithValue("SQLState", "23502");
@@ -85,9 +90,33 @@ class DerivedTypesTest {
   }
 
   @Test
+  void storedWholeRowIsNeverRounded() {
+    assertThatThrownBy(() ->
+            queryAfterDdl(
+                "fees",
+                "CREATE TABLE fees AS SELECT 1.499::numeric(9, 3) AS price",
+                "ARRAY[fees]",
+                "ALTER TABLE fees ALTER price TYPE numeric(9, 0)",
+                "TABLE copy"))
+        .hasFieldOrPropertyWithValue("SQLState", "55000");
+  }
+
+  @Test
+  void storedWholeRowSurvivesWidenedColumns() throws SQLException {
+    assertThat(
+            queryAfterDdl(
+                "tolls",
+                "CREATE TABLE tolls AS SELECT 1 AS id, 1.499::numeric(9, 3) AS price, 'x'::code",
+                "tolls",
+                "ALTER TABLE tolls ALTER id TYPE bigint, ALTER price TYPE numeric(12, 3)",
+                "TABLE copy"))
+        .containsExactly("(1,1.499,x)");
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "only the attribute names of a row type are recorded",
-      withExceptions = AssertionError.class)
+      value = "the temporary table is unavailable until it is created again",
+      withExceptions = SQLException.class)
   void storedWholeRowKeepsItsScale() throws SQLException {
     assertThat(
             queryAfterDdl(
@@ -100,9 +129,6 @@ class DerivedTypesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "any other definition of a domain is refused",
-      withExceptions = SQLException.class)
   void temporaryTableSurvivesAWidenedDomain() throws SQLException {
     String script =
         "CREATE DOMAIN weight AS numeric(%d, 3); CREATE TABLE loads AS SELECT 1.499::weight;";
@@ -117,9 +143,6 @@ class DerivedTypesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a catalog query defines every temporary table",
-      withExceptions = SQLException.class)
   void catalogQuerySurvivesAMissingCollationOfATemporaryTable() throws SQLException {
     assertThat(
             queryAfterDdl(

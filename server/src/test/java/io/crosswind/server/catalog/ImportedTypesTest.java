@@ -334,7 +334,7 @@ class ImportedTypesTest {
   void temporaryTableRefusesNullForANotNullDomain() throws Exception {
     try (Connection connection = node.connect("");
         var statement = connection.createStatement()) {
-      createCodeTable(statement, "notnull");
+      createCodeTable(statement, "notnull", "VALUE <> ''");
       statement.execute("INSERT INTO copy VALUES (2, 'y', 'y')");
       assertSqlState(statement, "INSERT INTO copy VALUES (3, NULL, 'z')", "23502");
       assertSqlState(statement, "INSERT INTO copy (id, code) VALUES (3, 'z')", "23502");
@@ -354,15 +354,24 @@ class ImportedTypesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a write skips the CHECK constraints that only the source can evaluate",
-      withExceptions = AssertionError.class)
   void temporaryTableRefusesAValueThatAFunctionOfTheSourceRejects() throws SQLException {
     try (Connection connection = node.connect("");
         var statement = connection.createStatement()) {
-      createCodeTable(statement, "checked");
+      createCodeTable(statement, "checked", "checked_is_valid(VALUE)");
       assertThatThrownBy(() -> statement.execute("INSERT INTO copy VALUES (2, 'y', '')"))
           .isInstanceOf(SQLException.class);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node lacks the constraint's function",
+      withExceptions = SQLException.class)
+  void temporaryTableAcceptsAValueThatAFunctionOfTheSourceAccepts() throws SQLException {
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      createCodeTable(statement, "accepted", "accepted_is_valid(VALUE)");
+      assertThat(statement.executeUpdate("INSERT INTO copy VALUES (2, 'y', 'y')")).isOne();
     }
   }
 
@@ -380,17 +389,18 @@ class ImportedTypesTest {
   }
 
   /** Creates the table {@code PREFIX_codes} at source a, and its temporary table {@code copy}. */
-  private static void createCodeTable(Statement statement, String prefix) throws SQLException {
+  private static void createCodeTable(Statement statement, String prefix, String checkSql)
+      throws SQLException {
     server.executeScript(
         "a",
         """
         CREATE FUNCTION %1$s_is_valid(text) RETURNS boolean LANGUAGE sql IMMUTABLE RETURN $1 <> '';
         CREATE DOMAIN %1$s_code AS text NOT NULL;
-        CREATE DOMAIN %1$s_subcode AS %1$s_code CHECK (%1$s_is_valid(VALUE));
+        CREATE DOMAIN %1$s_subcode AS %1$s_code CHECK (%2$s);
         CREATE TABLE %1$s_codes (id int, code %1$s_code, subcode %1$s_subcode);
         INSERT INTO %1$s_codes VALUES (1, 'x', 'x')
         """
-            .formatted(prefix));
+            .formatted(prefix, checkSql));
     node.awaitTable("a.%s_codes".formatted(prefix));
     statement.execute("CREATE TEMP TABLE copy AS TABLE a.%s_codes".formatted(prefix));
   }

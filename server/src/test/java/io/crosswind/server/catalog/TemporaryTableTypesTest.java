@@ -32,7 +32,9 @@ class TemporaryTableTypesTest {
       server.executeScript("postgres", "CREATE DATABASE " + source);
       server.executeScript(source, "CREATE TABLE days AS SELECT 1 AS day");
     }
-    node = new TestNode(directory.resolve("node"), server, List.of("a", "b"), "");
+    server.executeScript(
+        "postgres", "CREATE DATABASE c TEMPLATE template0 ENCODING LATIN1 LOCALE 'C'");
+    node = new TestNode(directory.resolve("node"), server, List.of("a", "b", "c"), "");
     node.awaitTable("a.days");
     node.awaitTable("b.days");
   }
@@ -170,7 +172,6 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void updateChecksAConstantThatEqualsAViolationInAnotherColumn() throws SQLException {
     server.executeScript(
         "a",
@@ -205,7 +206,6 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void updateChecksAnExplicitNullElement() throws SQLException {
     server.executeScript(
         "a",
@@ -244,12 +244,151 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void insertSelectRejectsARowThatPassesItsCheckOnlyAfterTheQuery() throws SQLException {
     try (Connection connection = node.connect("");
         var statement = connection.createStatement()) {
       statement.execute("CREATE TEMP TABLE log (at timestamptz CHECK (at < now()))");
       assertSqlState(statement, "INSERT INTO log SELECT now()", "23514");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the write does not know the time of a source's statement",
+      withExceptions = AssertionError.class)
+  void insertSelectChecksARowAtTheTimeOfItsSourceClock() throws SQLException {
+    server.executeScript("a", "CREATE VIEW ticks WITH (security_barrier) AS SELECT now() AS at");
+    node.awaitTable("a.ticks");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE log (at timestamptz CHECK (at < now()))");
+      assertSqlState(statement, "INSERT INTO log SELECT at FROM a.ticks", "23514");
+    }
+  }
+
+  @Test
+  void insertSelectChecksOmittedColumnsAndConflictActionsButNotCopiedValues() throws SQLException {
+    server.executeScript(
+        "a",
+        """
+        CREATE DOMAIN berth AS int NOT NULL; CREATE DOMAIN lanes AS int[];
+        CREATE TABLE calls AS SELECT 1 AS id, 0::berth, '{}'::lanes;
+        ALTER DOMAIN berth ADD CONSTRAINT positive CHECK (VALUE > 0) NOT VALID;
+        ALTER DOMAIN lanes ADD CHECK (cardinality(VALUE) > 0) NOT VALID
+        """);
+    node.awaitTable("a.calls");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute(
+          """
+          CREATE TEMP TABLE copy (id int UNIQUE, berth berth, lanes lanes, position int GENERATED ALWAYS AS IDENTITY);
+          INSERT INTO copy SELECT n, berth, lanes FROM generate_series(1, 2) n LEFT JOIN a.calls ON id = n ORDER BY n DESC
+          """);
+      String upsert = "INSERT INTO copy TABLE a.calls ON CONFLICT (id) DO UPDATE SET berth = ";
+      assertSqlState(statement, "INSERT INTO copy SELECT 3", "23502");
+      assertSqlState(statement, "UPDATE copy SET berth = NULL", "23502");
+      assertSqlState(statement, "ALTER TABLE copy ADD spare berth", "23502");
+      assertSqlState(statement, upsert + "NULL", "23502");
+      assertThatThrownBy(() -> statement.execute(upsert + "0"))
+          .hasMessageContaining("value for domain berth violates check constraint \"positive\"");
+      statement.execute(upsert + "excluded.berth; CREATE TEMP TABLE numbers (n int)");
+      assertSqlState(statement, "INSERT INTO numbers VALUES (0::berth)", "23514");
+      assertThat(TestCluster.queryRows(connection, "TABLE copy ORDER BY id"))
+          .containsExactly("1|0|{}|2", "2|null|null|1");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a query parses literals without the omitted constraints",
+      withExceptions = AssertionError.class)
+  void insertSelectChecksTheElementsOfAnArrayLiteral() throws SQLException {
+    server.executeScript("a", "CREATE DOMAIN bay AS int NOT NULL; CREATE TABLE yards (bays bay[])");
+    node.awaitTable("a.yards");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE copy AS TABLE a.yards");
+      assertSqlState(statement, "INSERT INTO copy SELECT '{NULL}'::bay[]", "23502");
+    }
+  }
+
+  @Test
+  void writeChecksConstraintsWithClockCallsTextCastsAndExtensionOperators() throws SQLException {
+    server.executeScript(
+        "a",
+        """
+        CREATE EXTENSION citext; CREATE DOMAIN email AS citext CHECK (VALUE ~ '^[a-z]+@');
+        CREATE DOMAIN past AS timestamptz CHECK (VALUE <= now()) CHECK (extract(year FROM VALUE) > 1999);
+        CREATE DOMAIN digits AS text CHECK (VALUE::int > 0);
+        CREATE TABLE contacts AS SELECT 'a@b'::email, now()::past AS at, '1'::digits
+        """);
+    node.awaitTable("a.contacts");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE copy AS TABLE a.contacts");
+      assertThat(statement.executeUpdate("INSERT INTO copy VALUES ('A@B', now(), '2')")).isOne();
+      for (String assignment :
+          List.of("email = '@'", "at = 'tomorrow'", "at = '1990-01-01'", "digits = '0'")) {
+        assertSqlState(statement, "UPDATE copy SET " + assignment, "23514");
+      }
+    }
+  }
+
+  @Test
+  void constraintWithASourceFunctionRefusesOnlyNewValues() throws SQLException {
+    server.executeScript(
+        "a",
+        """
+        CREATE FUNCTION is_even(int) RETURNS boolean LANGUAGE sql IMMUTABLE STRICT RETURN $1 % 2 = 0;
+        CREATE DOMAIN axles AS int CHECK (is_even(VALUE)); CREATE TABLE wagons AS SELECT 1 AS id, 2::axles
+        """);
+    node.awaitTable("a.wagons");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute(
+          """
+          CREATE TEMP TABLE copy AS TABLE a.wagons; INSERT INTO copy (axles) SELECT axles FROM a.wagons;
+          INSERT INTO copy VALUES (2); UPDATE copy SET id = id + 1
+          """);
+      assertSqlState(statement, "INSERT INTO copy VALUES (4, 3)", "0A000");
+      statement.execute("ALTER TABLE copy ALTER axles TYPE int; INSERT INTO copy VALUES (4, 3)");
+      assertThat(TestCluster.queryRows(connection, "TABLE copy ORDER BY id"))
+          .containsExactly("2|2", "3|null", "4|3", "null|2");
+    }
+  }
+
+  @Test
+  void writeChecksTheConstraintsOfASourceWithAnotherEncoding() throws SQLException {
+    server.executeScript(
+        "c",
+        "CREATE DOMAIN country AS text CONSTRAINT \"Two letters\" CHECK (VALUE ~ '^[A-Z]{2}$'); CREATE TABLE countries (code country)");
+    node.awaitTable("c.countries");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE TEMP TABLE copy AS TABLE c.countries; INSERT INTO copy VALUES ('NL')");
+      assertThatThrownBy(() -> statement.execute("INSERT INTO copy VALUES ('1')"))
+          .hasMessageContaining("violates check constraint \"Two letters\"");
+    }
+  }
+
+  @Test
+  void defaultWithARenamedLabelAffectsNoOtherStatement() throws SQLException {
+    server.executeScript("a", "CREATE TYPE tier AS ENUM ('old'); CREATE TABLE tiers (tier tier)");
+    node.awaitTable("a.tiers");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE saved (note text DEFAULT 'old'::tier)");
+      server.executeScript(
+          "a", "ALTER TYPE tier RENAME VALUE 'old' TO 'new'; CREATE TABLE new_tiers ()");
+      node.awaitTable("a.new_tiers");
+
+      statement.execute("CREATE TEMP TABLE other (id int)");
+      assertThat(
+              TestCluster.queryRows(
+                  connection,
+                  "SELECT relname FROM pg_class WHERE relpersistence = 't' AND relkind = 'r' ORDER BY 1"))
+          .containsExactly("other", "saved");
     }
   }
 

@@ -66,7 +66,7 @@ final class ClockViews {
    * field of EXTRACT (functions 6199 to 6204) that is not one word, and the names of XML namespaces
    * and JSON variables.
    */
-  private static final String UNQUOTED_NODE_REGEX =
+  static final String UNQUOTED_NODE_REGEX =
       " :funcid (6199|620[0-4]) [^{]*[{](?!%s((6[5-9]|[78][0-9]|9[05789]|1[01][0-9]|12[0-2]) )+[]])| :(ns_names|passing_names) [(]"
           .formatted(TEXT_CONSTANT_REGEX);
 

@@ -274,27 +274,50 @@ final class SchemaQueries {
               formatMaskedText("document::text"));
 
   /**
+   * The built-in stable functions that depend only on the clock and on a session's styles and time
+   * zone.
+   */
+  private static final String SESSION_FUNCTION_REGEX =
+      "^(now|(transaction|statement)_timestamp|age|extract|timezone|(date|time|timetz|timestamp|timestamptz|interval)(_.*)?"
+          + "|concat|concat_ws|format|textanycat|anytextcat|array_to_string|to_jsonb?)$";
+
+  /**
    * The constraints of the domain {@code t}. A node checks them again whenever it loads values,
    * including the NULLs of an outer join, so it gets only those that are validated, immutable, free
    * of user-defined objects and strict. Version 15 prints the field of EXTRACT without quotes. The
-   * functions 67, 157, 1048 and 1053 test strings for equality, which needs no locale. Those that
-   * are only not validated or not strict become {@link UserType#writeConstraints}.
+   * functions 67, 157, 1048 and 1053 test strings for equality, which needs no locale. All others
+   * become {@link UserType#writeConstraints}. For those, a node also evaluates {@link
+   * #SESSION_FUNCTION_REGEX} and the objects of the base type's extension, if that is in schema
+   * {@code public} as on a node.
    */
   private static final String DOMAIN_CHECKS =
       """
       SELECT array_agg(clause ORDER BY conname) FILTER (WHERE is_portable) AS clauses,
         array_agg(clause ORDER BY conname) FILTER (WHERE is_portable AND needs_locale) AS locale_clauses,
         bool_or(NOT is_portable) AS has_omitted,
-        json_agg(json_build_object('name', conname, 'expression', expression, 'dependsOnLocale', needs_locale)
-          ORDER BY conname) FILTER (WHERE is_evaluable AND NOT is_portable) AS write_constraints
+        json_agg(json_build_object('name', conname, 'dependsOnLocale', needs_locale, 'expression', CASE
+            WHEN is_evaluable OR is_evaluable_in_write THEN expression
+            WHEN accepts_null THEN 'num_nulls(VALUE) = 1 OR NULL' ELSE 'false OR NULL' END)
+          ORDER BY conname) FILTER (WHERE NOT is_portable) AS write_constraints
       FROM (
         SELECT conname, format('CONSTRAINT %I %s', conname, pg_get_constraintdef(k.oid)) AS clause,
           pg_get_expr(conbin, 0) AS expression,
           conbin::text ~ '( :(op)?funcid (?!(67|157|1048|1053) )|[{]MINMAXEXPR )[^{]* :inputcollid [1-9]' AS needs_locale,
-          is_evaluable, is_evaluable AND convalidated AND is_strict
-          AND conbin::text !~ '[{](NULLTEST|BOOLEANTEST|DISTINCTEXPR|CASEEXPR|COALESCEEXPR|MINMAXEXPR) ' AS is_portable
+          functions.*, is_evaluable AND convalidated AND accepts_null AS is_portable
         FROM pg_constraint k, LATERAL (
-          SELECT bool_and(proisstrict) IS NOT FALSE AS is_strict,
+          SELECT bool_and(proisstrict) IS NOT FALSE
+            AND conbin::text !~ '[{](NULLTEST|BOOLEANTEST|DISTINCTEXPR|CASEEXPR|COALESCEEXPR|MINMAXEXPR) ' AS accepts_null,
+            bool_and(provolatile = 'i' OR proname ~ '{session_functions}') IS NOT FALSE
+            AND conbin::text !~ '{unquoted_nodes}|[{]SQLVALUEFUNCTION :op (9|1[0-9]) '
+            AND pg_get_expr(conbin, 0) !~ '::(reg[a-z]+|money|aclitem)'
+            AND NOT EXISTS (SELECT FROM pg_depend d
+              WHERE classid = 'pg_constraint'::regclass AND objid = k.oid AND refobjid <> t.oid AND NOT EXISTS (
+                SELECT FROM pg_depend member JOIN pg_extension e ON e.oid = member.refobjid
+                  JOIN pg_depend base ON base.refobjid = e.oid AND base.deptype = 'e'
+                WHERE member.classid = d.refclassid AND member.objid = d.refobjid AND member.deptype = 'e'
+                  AND base.classid = 'pg_type'::regclass AND base.objid = t.typbasetype
+                  AND extname IN ('citext', 'cube', 'hstore', 'isn', 'ltree', 'seg')
+                  AND extnamespace::regnamespace::text = 'public')) AS is_evaluable_in_write,
             bool_and(provolatile = 'i') IS NOT FALSE AND pg_get_constraintdef(k.oid) !~ 'EXTRACT[(]'
             AND conbin::text !~ '[{](COERCEVIAIO|SQLVALUEFUNCTION) '
             AND NOT EXISTS (SELECT FROM pg_depend
@@ -302,7 +325,9 @@ final class SchemaQueries {
           FROM pg_proc WHERE oid = ANY (ARRAY(SELECT match[1]::oid
             FROM regexp_matches(conbin::text, ' :(?:op)?funcid ([0-9]+)', 'g') AS match))) AS functions
         WHERE contypid = t.oid AND contype = 'c') AS constraints\
-      """;
+      """
+          .replace("{session_functions}", SESSION_FUNCTION_REGEX)
+          .replace("{unquoted_nodes}", ClockViews.UNQUOTED_NODE_REGEX);
 
   /**
    * The default of the domain {@code t} as a number, a boolean, or NULL or a string of its base
@@ -314,7 +339,8 @@ final class SchemaQueries {
           substring(sql FROM '^(?:[0-9.]+|true|false)$'),
           substring(sql FROM '^''(-?[0-9.]+)''::(?:integer|bigint|numeric)$'),
           CASE WHEN position(concat(' :consttype ', t.typbasetype, ' ') IN t.typdefaultbin::text) > 0
-              AND substring(sql FROM '::([^'':]+)$') IN (format_type(t.typbasetype, -1), format_type(t.typbasetype, t.typtypmod))
+              AND (substring(sql FROM '::([^'':]+)$') IN (format_type(t.typbasetype, -1), format_type(t.typbasetype, t.typtypmod))
+                OR length(substring(sql FROM '^''(.*)''::')) <= substring(sql FROM '::character varying[(]([0-9]+)[)]$')::int)
             THEN substring(sql FROM '^(NULL|''(?:[^'']|'''')*'')::[^'':]+$') END) END, '%s')
       FROM pg_get_expr(t.typdefaultbin, 0) AS sql WHERE sql IS NOT NULL\
       """

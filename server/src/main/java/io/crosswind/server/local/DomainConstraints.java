@@ -1,0 +1,62 @@
+package io.crosswind.server.local;
+
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.SqlText;
+import io.crosswind.planner.schema.UserType;
+import io.crosswind.server.lexer.SqlLexer;
+import io.crosswind.server.lexer.SqlToken;
+import io.crosswind.server.postgres.ArrayLiterals;
+import io.crosswind.server.postgres.Command;
+import java.util.List;
+
+/** Adds constraints to imported domains, in a transaction that must be rolled back. */
+public final class DomainConstraints {
+  private static final String USED_TYPES_SQL =
+      EnumLabelBindings.TYPES_SQL.formatted(
+          EnumLabelBindings.DIRECT_TABLE_TYPES_SQL
+              + " UNION SELECT oid FROM pg_type WHERE typname = ANY ($2::name[])");
+
+  private DomainConstraints() {}
+
+  /**
+   * Returns the domains that lack a constraint, and that the table {@code quotedName} or {@code
+   * sql} may use.
+   */
+  public static List<UserType> listDomains(
+      PipelineExecutor pipeline, Catalog catalog, String quotedName, String sql) {
+    List<UserType> domains =
+        catalog.userTypes().stream()
+            .filter(type -> type.isNotNull() || !type.writeConstraints().isEmpty())
+            .toList();
+    if (domains.isEmpty()) {
+      return domains;
+    }
+    List<String> identifiers =
+        SqlLexer.tokenizeSql(sql).stream()
+            .filter(SqlToken::isIdentifier)
+            .map(SqlToken::value)
+            .distinct()
+            .toList();
+    Command lookup =
+        Command.of(USED_TYPES_SQL, quotedName, ArrayLiterals.encodeStrings(identifiers));
+    List<String> usedNames =
+        pipeline.executePipeline(List.of(lookup)).getFirst().getRows().stream()
+            .map(row -> row.getString(0))
+            .toList();
+    return domains.stream().filter(domain -> usedNames.contains(domain.name())).toList();
+  }
+
+  /**
+   * The commands lock neither the domain nor its tables, but wait for another transaction that uses
+   * the same {@code constraintName}. They reset the role.
+   */
+  public static List<Command> createAddCommands(
+      String domainName, String constraintName, String expression) {
+    return List.of(
+        Command.of("SET LOCAL ROLE " + LocalServer.SCHEMA_ROLE),
+        Command.of(
+            "ALTER DOMAIN %s ADD CONSTRAINT %s CHECK (%s) NOT VALID"
+                .formatted(domainName, SqlText.quoteIdentifier(constraintName), expression)),
+        Command.of("SET LOCAL ROLE NONE"));
+  }
+}
