@@ -11,7 +11,7 @@
 
 **Fix.** A leader sends its value with each append and snapshot, and a follower stores the higher one before it accepts them.
 
-**Limit.** From the code, a voter that missed the upgrade with an uncommitted entry of a later term still looks like one that was downgraded. Comparing the voters' current terms instead would miss a downgrade after a failed election.
+**Limit.** An uncommitted entry of a later term still looked like a downgrade (bug-operations-lead-uncommitted-term.md). Comparing the voters' current terms instead would miss a downgrade after a failed election.
 
 **Test.** `LogRecoveryTest.keepsTheUpgradedLogOfAVoterThatWasATermBehindAtTheUpgrade`, and the second case of `keepsTheQueriesOfADowngradeThatOneVoterMissed`. Both failed without the fix.
 

@@ -78,23 +78,49 @@ record GossipElectionPolicy(GossipMembership membership) implements ElectionPoli
   }
 
   /**
-   * Returns whether the copy at {@code position} has no ID, and a later term than the log of {@code
-   * upgraded} had at its upgrade. It has then run under 0.2.0 again, after a downgrade, and may
-   * hold acknowledged entries that the upgraded log lacks.
+   * Returns whether the copy at {@code position} may have run under 0.2.0 after a downgrade, and so
+   * hold acknowledged entries that the log of {@code upgraded} lacks. It then has no ID, and a
+   * later term than that log had before its upgrade. If that term precedes the upgrade's election,
+   * its entries may instead be uncommitted ones from before the upgrade.
    */
   private boolean hasForked(LogPosition position, LogPosition upgraded) {
     if (position.logId() != 0 || upgraded.logId() >= 0) {
       return false;
     }
-    long preUpgradeTerm =
+    List<NodeStatus.Role> upgradedRoles =
         membership.listStatuses().stream()
             .map(NodeStatus::role)
             .filter(role ->
                 findLastPosition(role).filter(last -> last.logId() == upgraded.logId()).isPresent())
-            .mapToLong(NodeStatus.Role::preUpgradeTerm)
-            .max()
-            .orElse(0);
-    return preUpgradeTerm > 0 && position.term() > preUpgradeTerm;
+            .toList();
+    long preUpgradeTerm =
+        upgradedRoles.stream().mapToLong(NodeStatus.Role::preUpgradeTerm).max().orElse(0);
+    long upgradeTerm =
+        upgradedRoles.stream().mapToLong(NodeStatus.Role::upgradeTerm).max().orElse(0);
+    return preUpgradeTerm > 0
+        && position.term() > preUpgradeTerm
+        && (position.term() >= upgradeTerm
+            || mayHaveForkedMajority(upgraded.logId(), preUpgradeTerm));
+  }
+
+  /** Returns whether a majority may hold entries after {@code preUpgradeTerm} in another log. */
+  private boolean mayHaveForkedMajority(long upgradedLogId, long preUpgradeTerm) {
+    Set<String> voters =
+        membership
+            .findStatus(membership.getLocalNode())
+            .map(status -> status.role().activeVoters())
+            .orElse(Set.of());
+    long unforkedCount =
+        voters.stream()
+            .flatMap(node -> membership.findStatus(node).stream())
+            .map(NodeStatus::role)
+            .filter(NodeStatus.Role::isLogComplete)
+            .flatMap(role -> findLastPosition(role).stream())
+            .filter(last ->
+                last.logId() == upgradedLogId
+                    || (last.logId() == 0 && last.term() <= preUpgradeTerm))
+            .count();
+    return voters.isEmpty() || voters.size() - unforkedCount > voters.size() / 2;
   }
 
   private boolean canCampaign(String node, NodeStatus.Role role) {

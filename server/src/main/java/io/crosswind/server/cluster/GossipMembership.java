@@ -387,7 +387,8 @@ final class GossipMembership implements Membership {
             usersOverLogBudget,
             findLeaderTerm(raft).isPresent() ? null : raft.lastPosition(),
             servers.reachability(),
-            raft.preUpgradeTerm());
+            raft.preUpgradeTerm(),
+            raft.upgradeTerm());
     recordCommit(raft.committedPosition());
     boolean isChanged =
         findStatus(localNode).filter(status -> status.role().equals(role)).isEmpty();

@@ -51,6 +51,7 @@ record NodeStatus(
    * @param leaderlessLastPosition the last entry of the node's log if it knows no leader, else null
    * @param serverReachability whether the node can connect to each server that some node cannot
    * @param preUpgradeTerm see {@link RaftVoter.State}
+   * @param upgradeTerm see {@link RaftVoter.State}
    */
   record Role(
       boolean isDraining,
@@ -66,5 +67,6 @@ record NodeStatus(
       Set<String> usersOverLogBudget,
       @Nullable LogPosition leaderlessLastPosition,
       Map<String, Boolean> serverReachability,
-      long preUpgradeTerm) {}
+      long preUpgradeTerm,
+      long upgradeTerm) {}
 }

@@ -303,6 +303,49 @@ class LogRecoveryTest {
     assertSaved("upgraded", VOTERS);
   }
 
+  @Test
+  void keepsTheUpgradedLogIfALateVoterHasAnUncommittedEntryOfALaterTerm() throws IOException {
+    startCluster(3);
+    saveOnAllVoters("old");
+    crashNodes(VOTERS);
+    startNodes("n0", "n1");
+    saveQuery("n0", "uncommitted", "SELECT 1");
+    crashNodes("n0");
+    stopNodes("n1");
+    // n1 keeps its vote in the later term, but no entry of that term.
+    Path voteFile = listFiles("n1", "raft-meta").getFirst();
+    byte[] vote = Files.readAllBytes(voteFile);
+    restoreBackups("n1");
+    Files.write(voteFile, vote);
+    for (String node : VOTERS) {
+      Files.delete(directory.resolve(node, "query-log", "log-id"));
+    }
+    createBackups("n1");
+    startNodes("n1", "n2");
+    saveQuery("n2", "upgraded", "SELECT 1");
+    stopNodes("n1", "n2");
+    restoreBackups("n1");
+
+    startNodes("n1", "n2", "n0");
+    assertSaved("upgraded", VOTERS);
+  }
+
+  @Test
+  void keepsTheQueriesOfADowngradeIfOneDowngradedVoterIsRestoredAgain() throws IOException {
+    upgradeAndRestoreTwoVoters(/* missesFirstElection= */ false);
+    // The second start reaches the upgrade's first term even if that followed a failed election.
+    for (String id : List.of("restored", "downgraded")) {
+      startNodes("n0", "n1");
+      saveQuery("n0", id, "SELECT 1");
+      stopNodes("n0", "n1");
+    }
+    Files.delete(directory.resolve("n0", "query-log", "log-id"));
+    restoreBackups("n1");
+
+    startNodes("n0", "n2", "n1");
+    assertSaved("downgraded", VOTERS);
+  }
+
   /** Leaves stopped voters, of which only n2 has the upgraded log, with a higher term. */
   private void upgradeAndRestoreTwoVoters(boolean missesFirstElection) throws IOException {
     startCluster(3);
@@ -570,6 +613,26 @@ class LogRecoveryTest {
     stopNodes("n1", "n2");
     restoreBackups("n1");
 
+    startNodes("n0", "n1");
+    assertSaved("acknowledged", "n0", "n1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the erased disks had the entry",
+      withExceptions = AssertionError.class)
+  void keepsAQueryIfMostVotersLoseTheirDisks() throws IOException {
+    startCluster(3);
+    saveOnAllVoters("first");
+    stopNodes("n0");
+    saveQuery("n2", "acknowledged", "SELECT 1");
+    stopNodes("n1", "n2");
+    cluster.eraseDisk("n1");
+    cluster.eraseDisk("n2");
+
+    replaceDirectory(
+        directory.resolve("n0", "query-log"),
+        Files.createDirectories(directory.resolve("n1")).resolve("query-log"));
     startNodes("n0", "n1");
     assertSaved("acknowledged", "n0", "n1");
   }

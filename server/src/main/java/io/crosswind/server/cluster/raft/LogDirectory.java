@@ -25,7 +25,9 @@ final class LogDirectory {
   private final Path logIdFile;
   private final Path incompleteFile;
   private final Path preUpgradeTermFile;
+  private final Path upgradeTermFile;
   private volatile long preUpgradeTerm;
+  private volatile long upgradeTerm;
   private volatile long logId;
   private volatile boolean isIncomplete;
   private volatile boolean hasEntries;
@@ -39,6 +41,7 @@ final class LogDirectory {
     logIdFile = root.resolve("log-id");
     incompleteFile = root.resolve("incomplete");
     preUpgradeTermFile = root.resolve("pre-upgrade-term");
+    upgradeTermFile = root.resolve("upgrade-term");
     hasEntries = hasStoredEntries();
     isIncomplete = Files.exists(incompleteFile);
   }
@@ -70,6 +73,11 @@ final class LogDirectory {
     return preUpgradeTerm;
   }
 
+  /** Returns the term in which an upgraded log got its ID, or 0 if that is unknown. */
+  long getUpgradeTerm() {
+    return upgradeTerm;
+  }
+
   /** Returns whether this copy may lack entries that the node has acknowledged. */
   boolean isIncomplete() {
     return isIncomplete;
@@ -81,7 +89,8 @@ final class LogDirectory {
       logId = Files.exists(logIdFile) ? readNumber(logIdFile) : 0;
       StoredLog log = StoredLog.readDirectory(groupDirectory);
       preUpgradeTerm =
-          logId == 0 ? LogPosition.of(0, log.lastEntry()).term() : readPreUpgradeTerm();
+          logId == 0 ? LogPosition.of(0, log.lastEntry()).term() : readTerm(preUpgradeTermFile);
+      upgradeTerm = logId == 0 ? 0 : readTerm(upgradeTermFile);
       if (log.hasUnreadableTail()) {
         LOGGER.warn(
             "the query log is unreadable after entry {}; this node abstains from elections until it has caught up",
@@ -163,12 +172,25 @@ final class LogDirectory {
     }
   }
 
+  /** Stores {@code term} unless it is 0, the log is not an upgraded one, or its term is known. */
+  void storeUpgradeTerm(long term) throws IOException {
+    if (term == 0 || upgradeTerm != 0 || logId >= 0) {
+      return;
+    }
+    synchronized (this) {
+      writeFile(upgradeTermFile, formatNumber(term));
+      upgradeTerm = term;
+    }
+  }
+
   void deleteUnformattedStorage() throws IOException {
     deleteTree(groupDirectory);
     Files.deleteIfExists(logIdFile);
     Files.deleteIfExists(preUpgradeTermFile);
+    Files.deleteIfExists(upgradeTermFile);
     logId = 0;
     preUpgradeTerm = 0;
+    upgradeTerm = 0;
     hasEntries = false;
   }
 
@@ -196,6 +218,7 @@ final class LogDirectory {
     isReplacementDue = false;
     logId = 0;
     preUpgradeTerm = 0;
+    upgradeTerm = 0;
     inspectedLog = null;
   }
 
@@ -220,8 +243,8 @@ final class LogDirectory {
     }
   }
 
-  private long readPreUpgradeTerm() throws IOException {
-    return Files.exists(preUpgradeTermFile) ? readNumber(preUpgradeTermFile) : 0;
+  private static long readTerm(Path file) throws IOException {
+    return Files.exists(file) ? readNumber(file) : 0;
   }
 
   private static long readNumber(Path file) throws IOException {

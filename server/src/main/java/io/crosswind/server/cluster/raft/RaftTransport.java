@@ -55,7 +55,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private static final long NO_TERM = -1;
 
-  private record Append(long logId, byte[] proto, long preUpgradeTerm) {}
+  private record Append(long logId, byte[] proto, long preUpgradeTerm, long upgradeTerm) {}
 
   private record AppendReply(byte[] proto) {}
 
@@ -65,7 +65,8 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     START_ELECTION
   }
 
-  private record Call(long logId, Procedure procedure, byte[] proto, long preUpgradeTerm)
+  private record Call(
+      long logId, Procedure procedure, byte[] proto, long preUpgradeTerm, long upgradeTerm)
       implements Exchange.UrgentRequest {}
 
   private final Exchange exchange;
@@ -138,7 +139,8 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     byte[] proto = request.toBuilder().clearCommitInfos().build().toByteArray();
     return exchange.send(
         follower,
-        new Append(directory.getLogId(), proto, directory.getPreUpgradeTerm()),
+        new Append(
+            directory.getLogId(), proto, directory.getPreUpgradeTerm(), directory.getUpgradeTerm()),
         Exchange.Priority.REPLICATED);
   }
 
@@ -217,7 +219,8 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private void receiveAppend(String leader, Append append) {
     try {
       AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(append.proto());
-      RaftServer follower = getFollowerServer(append.logId(), append.preUpgradeTerm());
+      RaftServer follower =
+          getFollowerServer(append.logId(), append.preUpgradeTerm(), append.upgradeTerm());
       if (request.getLeaderTerm() > firstLeaderCommit.term()) {
         firstLeaderCommit =
             new LogPosition(append.logId(), request.getLeaderTerm(), request.getLeaderCommit());
@@ -273,7 +276,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
             case INSTALL_SNAPSHOT ->
                 receiveSnapshotChunk(call, InstallSnapshotRequestProto.parseFrom(call.proto()));
             case START_ELECTION ->
-                getFollowerServer(call.logId(), call.preUpgradeTerm())
+                getFollowerServer(call.logId(), call.preUpgradeTerm(), call.upgradeTerm())
                     .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.proto()));
           };
       return reply.toByteArray();
@@ -285,7 +288,8 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private synchronized InstallSnapshotReplyProto receiveSnapshotChunk(
       Call call, InstallSnapshotRequestProto request) throws IOException {
-    RaftServer follower = getFollowerServer(call.logId(), call.preUpgradeTerm());
+    RaftServer follower =
+        getFollowerServer(call.logId(), call.preUpgradeTerm(), call.upgradeTerm());
     if (request.getSnapshotChunk().getRequestIndex() == 0) {
       directory.deleteReceivedSnapshots();
     }
@@ -326,7 +330,11 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
       RaftRpcRequestProto header, Procedure procedure, MessageLite request, Duration timeout) {
     Call call =
         new Call(
-            directory.getLogId(), procedure, request.toByteArray(), directory.getPreUpgradeTerm());
+            directory.getLogId(),
+            procedure,
+            request.toByteArray(),
+            directory.getPreUpgradeTerm(),
+            directory.getUpgradeTerm());
     return exchange.call(header.getReplyId().toStringUtf8(), call, byte[].class, timeout);
   }
 
@@ -344,10 +352,12 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   }
 
   /** Throws if this node has another log, whose entries may have equal terms and indexes. */
-  private RaftServer getFollowerServer(long leaderLogId, long preUpgradeTerm) throws IOException {
+  private RaftServer getFollowerServer(long leaderLogId, long preUpgradeTerm, long upgradeTerm)
+      throws IOException {
     RaftServer current = getServer();
     directory.joinLog(leaderLogId);
     directory.raisePreUpgradeTerm(preUpgradeTerm);
+    directory.storeUpgradeTerm(upgradeTerm);
     return current;
   }
 

@@ -54,6 +54,7 @@ public final class RaftVoter {
    * @param isElectionPending whether this node is a candidate or a leader, or has voted for another
    *     node in {@code term} and not yet heard from a leader
    * @param preUpgradeTerm the term of the last entry from before the log had an ID, or 0
+   * @param upgradeTerm the term in which an upgraded log got its ID, or 0 if that is unknown
    */
   public record State(
       long leaderTerm,
@@ -63,9 +64,10 @@ public final class RaftVoter {
       LogPosition committedPosition,
       Set<String> voters,
       boolean isElectionPending,
-      long preUpgradeTerm) {
+      long preUpgradeTerm,
+      long upgradeTerm) {
     public static final State STOPPED =
-        new State(0, null, 0, LogPosition.NONE, LogPosition.NONE, Set.of(), false, 0);
+        new State(0, null, 0, LogPosition.NONE, LogPosition.NONE, Set.of(), false, 0, 0);
 
     public long lastIndex() {
       return lastPosition.index();
@@ -320,7 +322,8 @@ public final class RaftVoter {
                 : configuration.getPreviousPeers())
             .stream().map(peer -> peer.getId().toString()).collect(Collectors.toSet()),
         !division.getInfo().isFollower() || transport.isAwaitingLeader(term),
-        directory.getPreUpgradeTerm());
+        directory.getPreUpgradeTerm(),
+        directory.getUpgradeTerm());
   }
 
   /** {@code entry} is null if the log is empty or a snapshot has replaced the entry. */

@@ -211,9 +211,11 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leader) {
-    if (member.getPeerId().equals(leader)) {
+    if (member.getPeerId().equals(leader) && directory.getLogId() == 0) {
       try {
         directory.storeLogId(proposedLogId);
+        directory.storeUpgradeTerm(
+            getServer().join().getDivision(member.getGroupId()).getInfo().getCurrentTerm());
       } catch (IOException failure) {
         LOGGER.error("cannot store the query log's ID", failure);
         hasLogFailed = true;

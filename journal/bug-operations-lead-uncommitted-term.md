@@ -1,0 +1,15 @@
+# An uncommitted entry from before an upgrade looked like a downgrade
+
+**Found by** a review of the fix for bug-operations-81.md.
+
+**Symptom.** A voter missed the upgrade with an uncommitted entry of a later term. Once a second voter was restored from 0.2.0, they replaced the third's upgraded log, with its acknowledged queries.
+
+**Cause.** Any copy without an ID whose term exceeded `pre-upgrade-term` counted as downgraded.
+
+**Fix.** The first leader also stores its own term, in `upgrade-term`, and replicates it. A copy whose term lies between the two counts as downgraded only while a majority may hold such entries. The majority alone does not suffice: after a real downgrade, one voter may be restored again.
+
+**Limits.** With a term between the two, the files do not decide the case while the third voter is down or empty, so there is no quorum then. A downgrade that ran only in such a term is lost if one of its voters is restored again. A log that an earlier build upgraded has no `upgrade-term`, and keeps the old rule.
+
+**Test.** `LogRecoveryTest.keepsTheUpgradedLogIfALateVoterHasAnUncommittedEntryOfALaterTerm` failed without the fix. `keepsTheQueriesOfADowngradeIfOneDowngradedVoterIsRestoredAgain` covers the other side.
+
+**Cost.** One more file, and a field in Raft's messages and the status.
