@@ -25,8 +25,11 @@ import org.slf4j.LoggerFactory;
 final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOGGER = LoggerFactory.getLogger(LaneHandler.class);
 
-  /** Changes only with a release that cannot keep to the rules of {@link RecordCodec}. */
-  static final int PROTOCOL_VERSION = 4;
+  /**
+   * Increases if a change breaks the rules of {@link RecordCodec}, or adds a field that a receiver
+   * must not ignore.
+   */
+  static final int PROTOCOL_VERSION = 5;
 
   /** The connection only finds out which process listens at an address. */
   static final int PROBE_LANE_INDEX = -1;
