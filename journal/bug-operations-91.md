@@ -1,4 +1,4 @@
-# operations-91: `check` accepts certificates with which a node cannot join (open)
+# operations-91: `check` accepts certificates with which a node cannot join
 
 **Found by** an independent test of the certificate check.
 
@@ -6,6 +6,8 @@
 
 **Cause.** It compares neither the subject with the node's ID nor the key usage with a client's.
 
-**Not fixed.** No fix was attempted.
+**Fix.** It checks both.
 
-**Test.** `InitAndCheckTest.checkRejectsTheCertificateOfAnotherNode`, expected to fail.
+**Test.** `InitAndCheckTest.checkRejectsTheCertificateOfAnotherNode` and `checkRejectsACertificateWithoutClientAuthentication`.
+
+**Cost.** `check` also rejects such a certificate of a single node, which has no peer yet.

@@ -99,6 +99,7 @@ final class ClusterChecker {
             var _ = files.createListenerContext();
             CertificateAuthority.checkKeyPair(files);
             CertificateAuthority.checkCertificateChain(files);
+            CertificateAuthority.checkSubject(files, nodeId);
           } catch (ConfigException | IOException | GeneralSecurityException failure) {
             report.addError("node \"%s\": %s".formatted(nodeId, failure.getMessage()));
           }

@@ -30,6 +30,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
+import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -162,9 +163,11 @@ public final class CertificateAuthority {
     var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
     factory.init(authorities);
     try {
+      var trustManager = (X509TrustManager) factory.getTrustManagers()[0];
+      X509Certificate[] chain = readCertificates(files.certificateFile());
       // "UNKNOWN" is the authentication type of TLS 1.3.
-      ((X509TrustManager) factory.getTrustManagers()[0])
-          .checkServerTrusted(readCertificates(files.certificateFile()), "UNKNOWN");
+      trustManager.checkServerTrusted(chain, "UNKNOWN");
+      trustManager.checkClientTrusted(chain, "UNKNOWN");
     } catch (CertificateException failure) {
       throw new ConfigException(
           "%s is not valid under the authority %s: %s"
@@ -173,6 +176,17 @@ public final class CertificateAuthority {
                   files.authorityFile(),
                   Throwables.getRootCause(failure).getMessage()),
           failure);
+    }
+  }
+
+  /** Throws {@link ConfigException} unless the certificate's subject is {@code CN=nodeId}. */
+  public static void checkSubject(NodeCertificate files, String nodeId)
+      throws IOException, CertificateException {
+    X500Principal subject = readCertificates(files.certificateFile())[0].getSubjectX500Principal();
+    if (!subject.equals(new X500Principal("CN=" + nodeId))) {
+      throw new ConfigException(
+          "%s has the subject %s; expected CN=%s"
+              .formatted(files.certificateFile(), subject, nodeId));
     }
   }
 

@@ -17,11 +17,20 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs {@code crosswind init} and {@code crosswind check} on two databases that have grown apart.
@@ -228,9 +237,6 @@ class InitAndCheckTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the subject is not compared with the node's ID",
-      withExceptions = AssertionError.class)
   void checkRejectsTheCertificateOfAnotherNode() throws IOException {
     writeConfiguration("security: {certificate_dir: certificates}\n");
     runCommand(directory, "create-certificates");
@@ -242,7 +248,36 @@ class InitAndCheckTest {
           directory.resolve("certificates/n1" + suffix));
     }
 
-    assertThat(runCommand(directory, "check")).endsWith("exit code 1");
+    assertThat(runCommand(directory, "check")).contains("expected CN=n1").endsWith("exit code 1");
+  }
+
+  @Test
+  void checkRejectsACertificateWithoutClientAuthentication() throws Exception {
+    writeConfiguration("security: {certificate_dir: certificates}\n");
+    runCommand(directory, "create-certificates");
+    Path file = directory.resolve("certificates/n0.crt");
+    var builder =
+        new X509v3CertificateBuilder((X509CertificateHolder) readPem(file))
+            .replaceExtension(
+                Extension.extendedKeyUsage,
+                false,
+                new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth));
+    var key =
+        new JcaPEMKeyConverter()
+            .getPrivateKey((PrivateKeyInfo) readPem(file.resolveSibling("ca.key")));
+    try (var writer = new JcaPEMWriter(Files.newBufferedWriter(file))) {
+      writer.writeObject(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+    }
+
+    assertThat(runCommand(directory, "check"))
+        .contains("TLS client authentication")
+        .endsWith("exit code 1");
+  }
+
+  private static Object readPem(Path file) throws IOException {
+    try (var parser = new PEMParser(Files.newBufferedReader(file))) {
+      return parser.readObject();
+    }
   }
 
   @Test
