@@ -128,7 +128,8 @@ final class UserDirectory {
     history.mergeSaltKey(request.saltKey());
     boolean isOutdated =
         !request.fileDigest().equals(describeFile().fileDigest())
-            && history.containsDigest(request.fileDigest());
+            && (history.containsDigest(request.fileDigest())
+                || UsersFile.replacesDigest(validText, request.fileDigest()));
     return new UsersComparison.Response(
         isOutdated,
         isOutdated

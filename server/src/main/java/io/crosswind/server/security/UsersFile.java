@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import io.crosswind.server.config.YamlValue;
 import java.io.IOException;
@@ -17,11 +18,19 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reads and writes the YAML file that lists the users. */
 public final class UsersFile {
   /** Version 2 adds groups, and version 3 the known and the removed names. */
   private static final int FORMAT_VERSION = 3;
+
+  /** Starts the comment that lists digest prefixes of the file's earlier texts, newest first. */
+  private static final String REPLACED_DIGESTS_PREFIX = "# Replaces:";
+
+  private static final int DIGEST_PREFIX_LENGTH = 12;
+  private static final int MAX_REPLACED_DIGEST_COUNT = 1_000;
 
   private static final YAMLMapper YAML =
       YAMLMapper.builder()
@@ -106,8 +115,9 @@ public final class UsersFile {
     try (var channel =
             FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         var _ = channel.lock()) {
+      String text = Files.exists(file) ? YamlValue.readText(file) : "";
       Accounts accounts =
-          Files.exists(file) && Files.size(file) > 0 ? readAccounts(file) : Accounts.createEmpty();
+          text.isEmpty() ? Accounts.createEmpty() : parseAccounts(YamlValue.parseText(file, text));
       countRemovals(accounts);
       change.accept(accounts);
       if (accounts.hasUncountedRemovals()) {
@@ -115,8 +125,30 @@ public final class UsersFile {
             .forEach(name -> accounts.removalCounts().putIfAbsent(name, 1));
       }
       countRemovals(accounts);
-      writeAccounts(file, accounts);
+      writeAccounts(file, accounts, text);
     }
+  }
+
+  /** Returns whether a command derived {@code text} from the text that has {@code digest}. */
+  static boolean replacesDigest(String text, String digest) {
+    return listReplacedDigests(text).anyMatch(digest::startsWith);
+  }
+
+  private static Stream<String> listReplacedDigests(String text) {
+    return text.lines()
+        .filter(line -> line.startsWith(REPLACED_DIGESTS_PREFIX))
+        .flatMap(Splitter.on(' ')::splitToStream)
+        .filter(token -> token.length() == DIGEST_PREFIX_LENGTH);
+  }
+
+  private static String formatReplacedDigests(String previousText) {
+    if (previousText.isEmpty()) {
+      return "";
+    }
+    String digest = AccountLimit.computeDigest(previousText).substring(0, DIGEST_PREFIX_LENGTH);
+    return Stream.concat(Stream.of(digest), listReplacedDigests(previousText))
+        .limit(MAX_REPLACED_DIGEST_COUNT)
+        .collect(Collectors.joining(" ", REPLACED_DIGESTS_PREFIX + " ", "\n"));
   }
 
   private static void countRemovals(Accounts accounts) {
@@ -128,7 +160,8 @@ public final class UsersFile {
   }
 
   /** Replaces the file atomically. A new file is readable by its owner only. */
-  private static void writeAccounts(Path file, Accounts accounts) throws IOException {
+  private static void writeAccounts(Path file, Accounts accounts, String previousText)
+      throws IOException {
     ObjectNode root = YAML.createObjectNode().put("version", FORMAT_VERSION);
     accounts
         .groups()
@@ -169,9 +202,9 @@ public final class UsersFile {
           StandardCopyOption.REPLACE_EXISTING,
           StandardCopyOption.COPY_ATTRIBUTES);
     }
-    Files.write(
+    Files.writeString(
         temporaryFile,
-        YAML.writeValueAsBytes(root),
+        YAML.writeValueAsString(root) + formatReplacedDigests(previousText),
         StandardOpenOption.TRUNCATE_EXISTING,
         StandardOpenOption.SYNC);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);

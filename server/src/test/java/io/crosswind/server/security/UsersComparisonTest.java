@@ -1,0 +1,65 @@
+package io.crosswind.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Two nodes, neither of which has ever loaded the other's users file. */
+class UsersComparisonTest {
+  private Path currentFile;
+  private Path outdatedFile;
+
+  @BeforeEach
+  void writeFiles(@TempDir Path directory) throws IOException {
+    currentFile = directory.resolve("current.yaml");
+    writeUser("removed", "public.orders");
+    writeUser("analyst", "public.salaries");
+    outdatedFile = Files.copy(currentFile, directory.resolve("outdated.yaml"));
+  }
+
+  @Test
+  void appliesTheRemovalOfAnEarlierCommand() throws IOException {
+    UsersFile.updateAccounts(currentFile, accounts -> accounts.users().remove("removed"));
+    writeUser("added", "public.orders");
+
+    UserDirectory outdated = compareFiles(outdatedFile, currentFile);
+    assertThat(outdated.findAccount("removed")).isEmpty();
+    assertThat(outdated.findAccount("analyst")).isPresent();
+    assertThat(compareFiles(currentFile, outdatedFile).findAccount("added")).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "after a manual edit, neither file shows which one is newer",
+      withExceptions = AssertionError.class)
+  void appliesTheRevocationOfAManualEdit() throws IOException {
+    Files.writeString(currentFile, Files.readString(currentFile).replace("salaries", "orders"));
+
+    assertThat(compareFiles(outdatedFile, currentFile).getUser("analyst").grants()).isEmpty();
+  }
+
+  private void writeUser(String name, String grant) throws IOException {
+    var account =
+        new Account(
+            new User(name, false, List.of(Grant.parse(grant))),
+            ScramVerifier.fromPassword("password"));
+    UsersFile.updateAccounts(currentFile, accounts -> accounts.users().put(name, account));
+  }
+
+  /** Returns the users of {@code localFile} after the response of a node with {@code peerFile}. */
+  private static UserDirectory compareFiles(Path localFile, Path peerFile) {
+    var users = new UserDirectory(localFile, Set::of);
+    UsersComparison.Request request = users.describeFile();
+    users.applyComparison(
+        "peer", request, new UserDirectory(peerFile, Set::of).compareFile(request));
+    return users;
+  }
+}
