@@ -7,7 +7,7 @@
 **Cause.** A failed server is excluded for the execution. Once all were, each retry took the cheapest, and no hedge had a target.
 
 **Fix.** When the last reachable server fails, the one whose transient failure is the oldest is admitted again, so retries alternate. Servers that
-refused connections or had another definition stay excluded.
+had another definition stay excluded. For connection failures, see bug-operations-lead-excluded-primary.md.
 
 **Test.** `LockedServersTest`, which failed without the fix.
 

@@ -60,4 +60,49 @@ class LockedServersTest {
       assertThat(answer).succeedsWithin(TIMEOUT).isEqualTo("1");
     }
   }
+
+  @Test
+  void retryReturnsToAPrimaryWhoseGatewayHasClosedItsConnections() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1);
+        var standby = new TestStandby(cluster.getSource(), "");
+        PostgresConnection primaryGate = cluster.getSource().openConnection("postgres");
+        PostgresConnection replicaGate = standby.openConnection()) {
+      TestPostgres primary = cluster.getSource();
+      standby.replicateScript(
+          """
+          CREATE FUNCTION pass_gate() RETURNS boolean LANGUAGE sql SET lock_timeout = 0 AS $$
+            SELECT set_config('lock_timeout', '100ms', true) WHERE pg_is_in_recovery();
+            SELECT pg_advisory_xact_lock_shared(42)::text IS NOT NULL $$;
+          CREATE VIEW gate AS SELECT pg_is_in_recovery() AS is_replica WHERE pass_gate()
+          """);
+      String sourcesText =
+          """
+          planner: {reoptimization: false, live_costs: false}
+          sources:
+            - {name: s, region: remote, url: 'postgresql://reader@127.0.0.1:%d/postgres', max_connections: 8,
+               replicas: [{name: copy, region: r0, max_connections: 7, url: 'postgresql://reader@127.0.0.1:%d/postgres'}]}
+          """
+              .formatted(primary.getPort(), standby.getPort());
+      cluster.updateConfig(0, text -> text.replace("sources:\n", sourcesText));
+      TestPostgres.waitUntil(() -> cluster.runQuery(0, "TABLE s.gate").equals("t"));
+      primaryGate.executeScript("SELECT pg_advisory_lock(42)");
+      replicaGate.executeScript("SELECT pg_advisory_lock(42)");
+
+      var answer =
+          CompletableFuture.supplyAsync(
+              () -> cluster.runQuery(0, "TABLE s.gate"), Thread::startVirtualThread);
+      await().atMost(TIMEOUT).until(() -> primary.queryLong(WAITERS_SQL) > 0);
+      long backendPid = primary.queryLong(WAITERS_SQL.replace("count(*)", "max(pid)"));
+      cluster.updateConfig(
+          0,
+          text ->
+              text.replace("sources:\n", sourcesText.replace("connections: 8", "connections: 9")));
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> primary.queryLong(WAITERS_SQL + " AND pid = " + backendPid) == 0);
+      primaryGate.executeScript("SELECT pg_advisory_unlock(42)");
+
+      assertThat(answer).succeedsWithin(TIMEOUT).isEqualTo("f");
+    }
+  }
 }

@@ -35,7 +35,7 @@ final class FailureRecovery {
   private boolean hasLostNode;
   private boolean hasFailedWithoutQuorum;
 
-  /** The servers that accepted a statement and then failed it transiently, in that order. */
+  /** The servers at which a statement failed transiently, in that order. */
   private final Set<String> retriableServers = new LinkedHashSet<>();
 
   private boolean hasFailedGuard;
@@ -269,7 +269,7 @@ final class FailureRecovery {
       graph.excludeServer(server.server());
       retriableServers.remove(server.server());
       includeOldestRetriableServer(server.source());
-      if (error.kind() == QueryError.Kind.TRANSIENT && !error.sqlState().startsWith("08")) {
+      if (error.kind() == QueryError.Kind.TRANSIENT) {
         retriableServers.add(server.server());
       }
     }
