@@ -12,6 +12,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConfigReloaderTest {
   private static final String TEXT =
@@ -66,6 +67,28 @@ class ConfigReloaderTest {
       }
     }
     assertThat(reloadText(reloader, TEXT + "- {name: v, sql: SELECT 1}")).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without markers, the prefix equals a complete file",
+      withExceptions = AssertionError.class)
+  void refusesATruncatedFileWithoutMarkersAtStartup() throws IOException {
+    Files.writeString(file, TEXT.substring(0, TEXT.indexOf("    WHERE")));
+
+    assertThatThrownBy(() -> new ConfigReloader(file, "a")).isInstanceOf(ConfigException.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without markers, the prefix equals a complete file",
+      withExceptions = AssertionError.class)
+  void appliesNoAppendedEntryThatIsTruncatedAtALineBreak() throws IOException {
+    var reloader = new ConfigReloader(file, "a");
+
+    assertThat(
+            reloadText(reloader, TEXT + "- name: us_orders\n  sql: |\n    SELECT id FROM orders\n"))
+        .isEmpty();
   }
 
   @Test

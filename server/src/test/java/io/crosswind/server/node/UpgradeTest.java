@@ -51,6 +51,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  *
  * <p>The directory of 0.2.0 has a join instead of the plan switches, saved views in its snapshot
  * and its log, and a users file. Its times are in the past, as if this node's clock were ahead.
+ * Builds of 0.3.0 wrote the directories with query logs of versions 3 and 4 in the same way, with
+ * one page for each result and no cancellation.
  */
 class UpgradeTest {
   private static final String CUSTOMERS_PATH = "/v1/queries/01MBRVFZHR9NTK1J54S9BQV8QN/results";
@@ -61,7 +63,9 @@ class UpgradeTest {
       strings = {
         "/data_directory_0.1.0.zip",
         "/data_directory_0.1.0_final.zip",
-        ARCHIVE_WITH_VIEWS
+        ARCHIVE_WITH_VIEWS,
+        "/data_directory_log_v3.zip",
+        "/data_directory_log_v4.zip"
       })
   void servesReportsAndResultsOfEarlierReleaseAndFinishesItsRunningQuery(String archiveName)
       throws Exception {
@@ -92,7 +96,7 @@ class UpgradeTest {
               .as(client.getPath(path).body())
               .hasToString("[[\"2024-03-01 10:00:00+09\"]]");
         }
-        if (archiveName.equals(ARCHIVE_WITH_VIEWS)) {
+        if (!archiveName.contains("0.1.0")) {
           assertViews(cluster);
           assertUsers(cluster.getDirectory());
         }

@@ -7,6 +7,7 @@ import com.google.common.reflect.Reflection;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.exchange.Exchange;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,33 @@ class LagProofStoreTest {
                 Map.of(UPDATE.key(), new LagProofStore.Proof(POSITION, PROOF_CLOCK_MILLIS))));
 
     assertThat(measureLag(openStore(directory), PROOF_CLOCK_MILLIS + 1_000)).isBetween(1.0, 59.0);
+  }
+
+  /** Version 1 lacks the primary's collation versions, without which a replica is not read. */
+  @Test
+  void startsWithAFileOfVersion1AndDiscardsItsProof(@TempDir Path directory) throws IOException {
+    Files.writeString(
+        directory.resolve("lag-proofs.json"),
+        """
+        {"formatVersion": 1, "proofs": {"key": {"clockMillis": 1000000,
+          "position": {"systemId": "system", "timeline": 1, "offset": 100, "isInRecovery": false}}}}
+        """);
+
+    assertThat(measureLag(openStore(directory), PROOF_CLOCK_MILLIS + 1_000)).isInfinite();
+  }
+
+  @Test
+  void readsAFileOfVersion3(@TempDir Path directory) throws IOException {
+    Files.writeString(
+        directory.resolve("lag-proofs.json"),
+        """
+        {"formatVersion": 3, "epochMillis": {"key": %d}, "proofs": {"key": {"clockMillis": 1000000,
+          "position": {"systemId": "system", "timeline": 1, "offset": 100, "isInRecovery": false,
+            "collationVersions": ""}}}}
+        """
+            .formatted(System.currentTimeMillis() - 60_000));
+
+    assertThat(measureLag(openStore(directory), PROOF_CLOCK_MILLIS + 1_000)).isBetween(59.0, 120.0);
   }
 
   private static LagProofStore openStore(Path directory) {
