@@ -185,7 +185,7 @@ final class TypeMerger {
                 .orElseGet(() ->
                     type.kind() == SourceSchema.TypeKind.MULTIRANGE
                         ? mergeMultirange(type)
-                        : mergeDefinedType(type));
+                        : mergeCachedMultirange(type).orElseGet(() -> mergeDefinedType(type)));
         logicalNames.put(type.name(), name);
       }
       return name;
@@ -227,6 +227,31 @@ final class TypeMerger {
         merged.sourceNames().put(source, type.name());
       }
       return name;
+    }
+
+    /**
+     * A cached schema of version 2 or 3 has a multirange as an opaque type without members. Returns
+     * the logical name of another source's multirange with the name of such a {@code type}.
+     */
+    private Optional<String> mergeCachedMultirange(SourceSchema.Type type) {
+      if (type.kind() != SourceSchema.TypeKind.OPAQUE || !type.members().isEmpty()) {
+        return Optional.empty();
+      }
+      for (SourceTypes other : new TreeMap<>(sources).values()) {
+        SourceSchema.Type imported = other.sourceTypes.get(type.name());
+        if (imported != null
+            && imported.kind() == SourceSchema.TypeKind.MULTIRANGE
+            && Objects.equals(imported.extension(), type.extension())) {
+          String name = other.mergeType(imported);
+          if (other.widerTypes.contains(name)) {
+            widerTypes.add(name);
+          } else {
+            requireNonNull(types.get(name)).sourceNames().put(source, type.name());
+          }
+          return Optional.of(name);
+        }
+      }
+      return Optional.empty();
     }
 
     private Map<String, String> mapLabelsById(SourceSchema.Type type) {
