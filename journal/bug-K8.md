@@ -12,6 +12,10 @@ a function in C or with dynamic SQL that is not immutable, `query_to_xml` and th
 If a query scans one such table once, at one source, its own `now()` becomes a column of that scan (`SourceClock`). Where that column cannot
 reach the call, or the table is read twice, the query fails with 0A000. Two such tables, or partitions, still each see their statement's start.
 
+**Rejected.** No plan gives those one time: each source's `now()` is the start of a transaction by its own clock, and a read-only role can neither
+set it nor bypass a policy. Counting each such table and partition in `QueryBinder.checkClocks` was tried, and passed the test by refusing the query.
+It was undone: a logical table with such a policy could not be read at all, nor could two such tables be joined.
+
 **Test.** `SchemaImportTest.policyWithItsOwnClockIsNotCombinedWithAnotherClock`, `SourceSemanticsTest.queryWithTwoClocksIsRefused` and
 `IncompleteCatalogTest.functionThatBuildsItsClockCallHasNoSecondClock`. `SourceSemanticsTest.policiesOfTwoTablesSeeOneClock` is expected to fail.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A constant that is one word becomes a cast of the query's time, like `current_date`.
 
-**Open.** A longer text, such as `'yesterday 12:00'::text::timestamp`, is still cast on a node, and its condition stays there. The answer is exact.
+A longer text, such as `'yesterday 12:00'::text::timestamp`, reaches its source since the replacement is portable (bug-clients-64.md).
 
 **Test.** `ClockWordPushdownTest`, and `cases/clock-words.sql` for the values.
 

@@ -9,7 +9,7 @@
 **Fix.** `varchar` and `bpchar` constants get it too. A word that reaches the cast through COALESCE, CASE or `||` counts as a call of `now()`
 (bug-exactness-50.md).
 
-**Open.** The pattern follows neither a word that reaches the cast as a column or through a function, nor one beside expressions that are over four levels deep. Those have the
+**Open.** The pattern follows neither a word that reaches the cast as a column or through a function other than a case conversion or trim, nor one beside expressions that are over four levels deep. Those have the
 time of their stage, like a stored word (bug-clients-64.md).
 
 **Test.** `CasesTest` with `cases/clock-words.sql`.

@@ -9,8 +9,11 @@ A self-join of such a view failed with 0A000, even if it read no clock.
 
 **Fix.** `ClockViews` follows a word only through COALESCE, results of CASE and `||`. Such a view keeps its definition, in which `ClockWordCasts` binds the word.
 
-**Open.** A word that reaches its cast through a function, as in `lower('NOW')::timestamptz`, has the time of its stage, as before exactness-33.
+Later, case conversions and trims were added, as in `lower('NOW')::timestamptz`.
 
-**Test.** `CasesTest` with `cases/clock-words.sql`; `CasesTest#bindsAClockWordThroughAFunctionInAView` for the open part.
+**Open.** A word that reaches its cast through another function or a subquery has the time of its stage. A deparsed definition lacks the operand's type,
+so binding those would rewrite each cast to a date, also of an indexed timestamp; that was not built.
+
+**Test.** `CasesTest` with `cases/clock-words.sql`; `CasesTest#bindsAClockWordThroughASubqueryInAView` for the open part.
 
 **Cost.** Up to four `regexp_replace` calls per row for such a cast; not measured.

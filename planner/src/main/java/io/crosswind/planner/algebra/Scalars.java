@@ -33,6 +33,9 @@ import java.util.function.UnaryOperator;
 
 /** Traverses, builds and classifies scalar expressions. */
 public final class Scalars {
+  /** Starts the text of a template that is NULL if its first operand is. */
+  public static final String STRICT_TEMPLATE_PREFIX = "pg_catalog.textcat((";
+
   private Scalars() {}
 
   /** Returns the direct operands. A subquery has none. */
@@ -386,6 +389,9 @@ public final class Scalars {
       case ArrayComparison(var _, var _, var left, ArrayConstructor array) ->
           !array.elements().isEmpty() && isStrict.test(left);
       case Not not -> isStrict.test(not.operand());
+      case Template template ->
+          template.texts().getFirst().startsWith(STRICT_TEMPLATE_PREFIX)
+              && isStrict.test(template.operands().getFirst());
       case Case choice -> choice.results().stream().allMatch(isStrict);
       case And _, Or _, Coalesce _ -> listOperands(scalar).stream().allMatch(isStrict);
       default -> false;

@@ -13,6 +13,7 @@ import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.Volatility;
 import io.crosswind.planner.schema.ValueType;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
@@ -54,11 +56,6 @@ final class ClockWords {
           Volatility.IMMUTABLE,
           true);
 
-  /** No source evaluates a routine of this name. */
-  private static final Routine NODE_ONLY =
-      new Routine(
-          Routine.Syntax.FUNCTION, "pg_clock_words", "", List.of(), Volatility.STABLE, false);
-
   /** The variables whose values may derive from a constant that contains a {@link #WORD}. */
   private final Set<Variable> wordVariables = new HashSet<>();
 
@@ -66,9 +63,14 @@ final class ClockWords {
 
   private ClockWords() {}
 
-  /** Rewrites each cast whose operand may derive from a constant with such a word. */
-  static Relation rewriteCasts(Relation query, Supplier<Constant> clock) {
-    if (!Relations.containsScalar(query, ClockWords::isWordConstant)) {
+  /**
+   * Rewrites each cast whose operand may contain such a word.
+   *
+   * @param includesStoredText false to rewrite only the operands that may derive from a constant
+   */
+  static Relation rewriteCasts(
+      Relation query, Supplier<Constant> clock, boolean includesStoredText) {
+    if (!Relations.containsScalar(query, ClockWords::isCastToTime)) {
       return query;
     }
     var words = new ClockWords();
@@ -80,34 +82,45 @@ final class ClockWords {
     return Relations.rewriteScalars(
         query,
         node -> {
-          if (!(node instanceof Call(var routine, var arguments, var type)
-              && routine.implementation().equals(Routine.TEXT_CAST)
-              && Types.isString(arguments.getFirst().type()))) {
+          if (!(node instanceof Call(var routine, var arguments, var type) && isCastToTime(node))) {
             return node;
           }
-          boolean hasDate = DATE_TYPE.matcher(type.name()).matches();
-          if (!(hasDate || TIME_TYPE.matcher(type.name()).matches())
-              || !words.mayContainWord(arguments.getFirst())) {
+          Scalar text = arguments.getFirst();
+          if (!words.mayContainWord(text) && !(includesStoredText && mayContainStoredText(text))) {
             return node;
           }
           Constant now = clock.get();
-          if (arguments.getFirst() instanceof Constant(String word, _) && word != null) {
+          if (text instanceof Constant(String word, _) && word != null) {
             Optional<Scalar> value = createPortableValue(word, now, type);
             if (value.isPresent()) {
               return value.get();
             }
           }
-          Scalar text =
-              replaceWord(arguments.getFirst(), "now", now, ", 'YYYY-MM-DD HH24:MI:SS.USOF'");
-          if (hasDate) {
-            // PostgreSQL rejects a date with hyphens after a time of day.
-            text = replaceWord(text, "today", now, ", 'YYYYMMDD'");
-            text = replaceWord(text, "tomorrow", now, "::date + 1, 'YYYYMMDD'");
-            text = replaceWord(text, "yesterday", now, "::date - 1, 'YYYYMMDD'");
-          }
           return new Call(
-              Routine.ofCast(Routine.TEXT_CAST, "text", routine.volatility()), List.of(text), type);
+              Routine.ofCast(Routine.TEXT_CAST, "text", routine.volatility()),
+              List.of(replaceWords(text, now, DATE_TYPE.matcher(type.name()).matches())),
+              type);
         });
+  }
+
+  private static boolean isCastToTime(Scalar node) {
+    return node instanceof Call(var routine, var arguments, var type)
+        && routine.implementation().equals(Routine.TEXT_CAST)
+        && Types.isString(arguments.getFirst().type())
+        && (DATE_TYPE.matcher(type.name()).matches() || TIME_TYPE.matcher(type.name()).matches());
+  }
+
+  /** Returns false if {@code node} is computed only from constants, numbers and dates. */
+  private static boolean mayContainStoredText(Scalar node) {
+    if (Types.isExactNumber(node.type()) || DATE_TYPE.matcher(node.type().name()).matches()) {
+      return false;
+    }
+    for (Scalar operand : Scalars.listOperands(node)) {
+      if (mayContainStoredText(operand)) {
+        return true;
+      }
+    }
+    return node instanceof Variable || node instanceof Scalar.Subquery;
   }
 
   /** Returns an expression that a source can evaluate, if {@code word} is a single word. */
@@ -209,15 +222,39 @@ final class ClockWords {
         && WORD.matcher(text).find();
   }
 
-  /** {@code argumentsSql} follows {@code now} in a call of {@code to_char}. */
-  private static Scalar replaceWord(Scalar text, String word, Constant now, String argumentsSql) {
+  /** The result means the same in every locale, so a source can evaluate it. */
+  private static Scalar replaceWords(Scalar text, Constant now, boolean hasDate) {
+    List<Scalar> operands = new ArrayList<>(List.of(text, now));
+    String sql =
+        formatReplacement("(?)::text COLLATE \"C\"", "now", "?, 'YYYY-MM-DD HH24:MI:SS.USOF'");
+    if (hasDate) {
+      for (Map.Entry<String, Integer> day : new TreeMap<>(DAY_OFFSETS).entrySet()) {
+        operands.add(QueryBinder.castTime(now, Types.DATE));
+        // PostgreSQL rejects a date with hyphens after a time of day.
+        sql = formatReplacement(sql, day.getKey(), "(?) + " + day.getValue() + ", 'YYYYMMDD'");
+      }
+    }
+    boolean isRepeatable =
+        !Scalars.isVolatile(text)
+            && !Scalars.returnsSet(text)
+            && !Scalars.hasSubquery(text)
+            && !Scalars.contains(text, ClockWords::isCastToTime);
+    if (isRepeatable) {
+      // Each word has one of these letters, and ISO dates have none.
+      sql =
+          "CASE WHEN (?)::text COLLATE \"C\" ~ '[OoYy]' THEN " + sql + " ELSE ? COLLATE \"C\" END";
+      operands.addFirst(text);
+      operands.add(text);
+    }
     return new Template(
-        List.of(
-            "(regexp_replace((",
-            ")::text COLLATE \"C\", '[[:<:]]%s[[:>:]]', to_char((".formatted(word),
-            ")" + argumentsSql + "), 'gi') COLLATE \"default\")::text"),
-        List.of(text, now),
-        List.of(NODE_ONLY),
+        List.of((Scalars.STRICT_TEMPLATE_PREFIX + sql + "), '')").split("\\?", -1)),
+        operands,
+        List.of(),
         Types.TEXT);
+  }
+
+  private static String formatReplacement(String textSql, String word, String argumentsSql) {
+    return "regexp_replace(%s, '[[:<:]]%s[[:>:]]', to_char(%s), 'gi')"
+        .formatted(textSql, word, argumentsSql);
   }
 }

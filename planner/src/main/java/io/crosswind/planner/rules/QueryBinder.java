@@ -91,7 +91,9 @@ public final class QueryBinder {
             Relations.rewriteScalars(
                 VolatileWindowKeys.resolveReferences(request.relation()), binder::bindNode),
             binder::bindScan);
-    relation = ClockWords.rewriteCasts(relation, binder::readClock);
+    // With a source's clock, any cast of stored text would count as a second clock.
+    relation =
+        ClockWords.rewriteCasts(relation, binder::readClock, binder.sourceClockTables.isEmpty());
     binder.checkClocks();
     for (Map.Entry<Parameter, Integer> shared : binder.sharedTableIds.entrySet()) {
       Scalar value = binder.bindParameter(shared.getKey());

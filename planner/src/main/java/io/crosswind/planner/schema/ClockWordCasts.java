@@ -7,8 +7,8 @@ import java.util.regex.Pattern;
 
 /**
  * Binds the casts in deparsed SQL that a text constant with a clock word, such as 'now', reaches
- * directly or through COALESCE, a result of CASE or {@code ||}. The operand stays intact inside the
- * replacement, since GROUP BY may name it.
+ * directly or through COALESCE, a result of CASE, {@code ||}, a case conversion or a trim. The
+ * operand stays intact inside the replacement, since GROUP BY may name it.
  */
 final class ClockWordCasts {
   private static final Pattern WORD = Pattern.compile("(?i)\\b(now|today|tomorrow|yesterday)\\b");
@@ -28,6 +28,8 @@ final class ClockWordCasts {
       "\\s*%s(?:%s)?\\s*".formatted(WORD_MARKER, TEXT_CAST_REGEX);
   private static final Pattern COALESCE_ARGUMENT =
       Pattern.compile("(?:^|,)%s(?:,|$)".formatted(OPERAND_REGEX));
+  private static final Pattern SINGLE_ARGUMENT =
+      Pattern.compile("(?:(?:BOTH|LEADING|TRAILING) FROM)?" + OPERAND_REGEX);
   private static final Pattern CASE_RESULT =
       Pattern.compile("(?:THEN|ELSE)%s(?:WHEN|ELSE|$)".formatted(OPERAND_REGEX));
   private static final Pattern CONCATENATION_OPERAND =
@@ -45,6 +47,8 @@ final class ClockWordCasts {
         case "COALESCE(" -> COALESCE_ARGUMENT.matcher(summary).find();
         case "CASE" -> CASE_RESULT.matcher(summary).find();
         case "(" -> CONCATENATION_OPERAND.matcher(summary).find();
+        case "lower(", "upper(", "initcap(", "btrim(", "ltrim(", "rtrim(", "TRIM(" ->
+            SINGLE_ARGUMENT.matcher(summary).matches();
         default -> false;
       };
     }

@@ -14,16 +14,18 @@ class ClockWordPushdownTest {
   void comparisonWithAWordRunsAtTheSource(@TempDir Path directory) throws IOException {
     try (var server = new TestPostgres(TestNode.openDirectory(directory).resolve("source"))) {
       server.executeScript("postgres", "CREATE DATABASE a");
-      server.executeScript("a", "CREATE TABLE events AS SELECT current_date AS day");
+      server.executeScript("a", "CREATE TABLE events AS SELECT current_date AS day, 'now' AS word");
       try (var node = new TestNode(directory.resolve("node"), server, List.of("a"), "")) {
         node.awaitTable("a.events");
-        assertThat(List.of("now", "today", "yesterday"))
+        assertThat(List.of("now", "today", "yesterday", "yesterday 12:00"))
             .allSatisfy(word ->
                 assertThat(
                         node.query(
                             "EXPLAIN SELECT day FROM a.events WHERE day = '%s'::text::date"
                                 .formatted(word)))
                     .containsPattern("\"events\" \"t1\" WHERE .*\"day\" ="));
+        assertThat(node.query("EXPLAIN SELECT day FROM a.events WHERE day = word::date"))
+            .containsPattern("\"events\" \"t1\" WHERE .*\"word\"");
       }
     }
   }

@@ -443,13 +443,22 @@ class SourceSemanticsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a cast of stored text reads the transaction time of its stage",
-      withExceptions = AssertionError.class)
   void storedClockWordHasTheTimeOfTheQuery() {
     server.executeScript("a", "CREATE TABLE deadlines AS SELECT 'now' AS word");
     node.awaitTable("a.deadlines");
     assertThat(node.query("SELECT word::timestamptz = now() FROM a.deadlines")).isEqualTo("t");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a view's cast of stored text reads the transaction time of its stage",
+      withExceptions = AssertionError.class)
+  void storedClockWordInAViewHasTheTimeOfTheQuery() {
+    server.executeScript(
+        "a",
+        "CREATE TABLE alarms AS SELECT 'now' AS word; CREATE VIEW alarm_times AS SELECT word::timestamptz AS at FROM alarms");
+    node.awaitTable("a.alarm_times");
+    assertThat(node.query("SELECT at = now() FROM a.alarm_times")).isEqualTo("t");
   }
 
   @Test

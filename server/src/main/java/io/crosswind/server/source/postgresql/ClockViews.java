@@ -32,9 +32,12 @@ final class ClockViews {
   /** Fields whose nodes are complete and at most four levels deep. */
   private static final String FIELDS_REGEX = "([^{}]|[{]".repeat(4) + "[^{}]*" + "[}])*".repeat(4);
 
-  /** The nodes whose result contains an operand's text. The operator 654 is {@code ||}. */
+  /**
+   * The nodes whose result contains an operand's text. The operator 654 is {@code ||}. The
+   * functions are {@code lower}, {@code upper}, {@code initcap} and the trims of one argument.
+   */
   private static final String VALUE_NODE_REGEX =
-      "COALESCEEXPR|COALESCE|CASEEXPR|CASE|CASEWHEN|WHEN|RELABELTYPE|OPEXPR :opno 654";
+      "COALESCEEXPR|COALESCE|CASEEXPR|CASE|CASEWHEN|WHEN|RELABELTYPE|OPEXPR :opno 654|FUNCEXPR :funcid (87[012]|88[125])";
 
   /**
    * A cast from text to a date or time type, or to an array or range of one, whose operand is more

@@ -52,6 +52,11 @@ CREATE VIEW grouped_word AS
 CREATE VIEW nested_words AS
   SELECT ('tomorrow ' || id || ':00')::timestamp AS due_at, coalesce(CASE id WHEN 2 THEN day ELSE 'now' END, day)::time AS at FROM word_tasks;
 CREATE VIEW barrier_word WITH (security_barrier) AS SELECT coalesce(nullif(day, day), 'now')::timestamptz AS at FROM word_tasks;
+CREATE VIEW function_word AS SELECT lower('NOW')::timestamptz AS at;
+CREATE VIEW trimmed_word AS SELECT trim(upper(coalesce(nullif(day, day), ' now')))::timestamptz AS at FROM word_tasks;
+CREATE TABLE stored_words AS
+  SELECT id::int, word, word::char(20) AS padded, word::name AS name, jsonb_build_object('at', word) AS payload
+  FROM unnest('{now,TODAY,10:00 tomorrow,Yesterday,2020-01-02,2 October 2020,epoch,infinity,NULL}'::text[]) WITH ORDINALITY w (word, id);
 CREATE TABLE due_days AS SELECT id, date '2020-01-01' + id AS day FROM generate_series(1, 20000) id;
 
 -- A word that reaches no cast does not read the query's clock.
@@ -99,3 +104,18 @@ SELECT (jsonb_set(payload, '{today}', '"2020-01-03"') #>> '{today}')::date, (pay
 SET TimeZone = 'Asia/Kolkata';
 SELECT day - current_date FROM due_days WHERE day BETWEEN ' Yesterday'::text::date AND 'tomorrow'::text::date;
 SELECT 'today'::text::timestamptz = current_date, 'tomorrow'::text::timestamp(0) - current_date, 'now'::text::timestamptz(0) = now()::timestamptz(0) FROM other;
+
+-- A view's word reaches its cast through a function.
+SELECT x.at = now(), y.at = now() FROM function_word x, trimmed_word y;
+
+-- A stored word has the query's time.
+SET TimeZone = 'Asia/Kolkata';
+SELECT id, word::timestamptz = now(), padded::timestamp = localtimestamp, name::date = current_date, (payload->>'at')::timestamp = localtimestamp FROM stored_words;
+SELECT id FROM stored_words WHERE word::timestamp >= localtimestamp;
+SELECT word::time = localtime, word::timetz = current_time FROM stored_words WHERE id = 1;
+SELECT word::timestamp = localtimestamp, count(*) FROM stored_words GROUP BY word::timestamp;
+SELECT o.id, s.id, word::date < current_date FROM other o LEFT JOIN stored_words s ON s.id = o.id AND word::timestamp = localtimestamp;
+SELECT id, unnest(ARRAY[word, '2020-01-03'])::timestamp = localtimestamp FROM stored_words;
+SELECT id, (SELECT word FROM stored_words s WHERE s.id = o.id)::timestamp = localtimestamp FROM other o;
+SELECT id, (word || repeat(' ', (random() * 2)::int))::timestamp = localtimestamp, (word COLLATE "POSIX")::date::text::date = current_date FROM stored_words;
+SELECT mode::date FROM word_tasks;
