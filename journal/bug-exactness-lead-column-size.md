@@ -14,3 +14,7 @@ and need not treat out-of-line values alike. The size of a computed value may di
 **Test.** `CasesTest` with `cases/column-storage.sql`; `SourceSemanticsTest.storedSizeIsRefusedForAValueThatHasLeftItsTable`.
 
 **Cost.** The refused calls.
+
+**Two refusals removed.** A later independent test met 0A000 for `lag(body)` and for a column of `unnest`. The size of `lag(x)` is now the `lag` of the size of `x`, and
+likewise for `lead`, `first_value`, `last_value` and `nth_value`, unless there is a default. A table function's scalar result is never compressed. Merely allowing that call
+gave three bytes too many, because PostgreSQL shortens the header when it stores the result. It is now measured inside a `ROW`, which does the same. The same case file tests both.

@@ -20,6 +20,7 @@ import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.VariableAllocator;
+import io.crosswind.planner.algebra.WindowCall;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.LogicalTable;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces expressions that only a source can evaluate with additional columns of its scans. An
@@ -47,9 +49,25 @@ final class ComputedColumns {
    * @param canFail whether it may raise an error, and so must not see the rows below a barrier
    * @param isConstantPerGroup whether grouping by its operands determines its value
    * @param isStrict whether it is NULL for the row of NULLs that an outer join adds
+   * @param windowResult null for the value of the current row, or else the variable of the window
+   *     call, such as {@code lag}, that selects the row
    */
   record Definition(
-      Scan scan, String sql, boolean canFail, boolean isConstantPerGroup, boolean isStrict) {}
+      Scan scan,
+      String sql,
+      boolean canFail,
+      boolean isConstantPerGroup,
+      boolean isStrict,
+      @Nullable Variable windowResult) {
+    Definition(
+        Scan scan, String sql, boolean canFail, boolean isConstantPerGroup, boolean isStrict) {
+      this(scan, sql, canFail, isConstantPerGroup, isStrict, null);
+    }
+
+    Definition withWindowResult(@Nullable Variable variable) {
+      return new Definition(scan, sql, canFail, isConstantPerGroup, isStrict, variable);
+    }
+  }
 
   private ComputedColumns(
       CatalogQuery query, Function<Scalar, Optional<Definition>> definitionFinder) {
@@ -159,6 +177,13 @@ final class ComputedColumns {
     if (relation instanceof Scan scan) {
       return addScanColumn(scan, definition, variable);
     }
+    if (relation instanceof Window window) {
+      for (WindowCall call : window.calls()) {
+        if (call.variable().equals(definition.windowResult())) {
+          return addWindowCall(window, call, definition.withWindowResult(null), variable);
+        }
+      }
+    }
     int usableInputCount =
         switch (relation) {
           case Filter _, Project _, Sort _, Window _, DistinctOn _ -> 1;
@@ -185,6 +210,27 @@ final class ComputedColumns {
           new Aggregate(input, addIfAbsent(keys, variable), sets, calls);
       case Relation other -> other;
     };
+  }
+
+  /** Adds a copy of {@code call} whose first argument is the column of {@code definition}. */
+  private Window addWindowCall(
+      Window window, WindowCall call, Definition definition, Variable variable) {
+    Variable argument = allocator.createVariable(variable.type());
+    Relation input = addColumn(window.input(), definition, argument);
+    if (!input.columns().contains(argument)) {
+      return window;
+    }
+    List<Scalar> arguments = new ArrayList<>(call.arguments());
+    arguments.set(0, argument);
+    var copy =
+        new WindowCall(
+            variable, call.routine(), List.copyOf(arguments), call.filter(), call.frame());
+    return new Window(
+        input,
+        window.partitionKeys(),
+        window.order(),
+        window.frame(),
+        addIfAbsent(window.calls(), copy));
   }
 
   private Scan addScanColumn(Scan scan, Definition definition, Variable variable) {

@@ -9,6 +9,7 @@ import io.crosswind.planner.algebra.Scalar.Call;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.algebra.WindowCall;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
@@ -16,6 +17,7 @@ import io.crosswind.planner.schema.VectorType;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Has the sources evaluate {@code pg_column_size} and similar functions. A node's copy of a value
@@ -39,8 +41,11 @@ public final class StorageFunctions {
             scalar ->
                 scans.stream()
                     .flatMap(scan -> findDefinition(scalar, scan, query.catalog()).stream())
-                    .findFirst());
-    Relation root = moved.relation();
+                    .findFirst()
+                    .or(() -> findWindowDefinition(scalar, query.relation(), query.catalog())));
+    Relation root =
+        Relations.rewriteScalars(
+            moved.relation(), scalar -> rewriteForTableFunction(scalar, moved.relation()));
     if (!scans.isEmpty()
         && Relations.containsScalar(
             root, scalar -> isStorageCall(scalar) && mayBeStored(getArgument(scalar), root))) {
@@ -49,7 +54,7 @@ public final class StorageFunctions {
           "pg_column_size and similar functions need a plain column of a table, outside set operations and grouping;"
               + " call them in the subquery that reads the table, or in a view at the source");
     }
-    return moved;
+    return new CatalogQuery(root, moved.nextVariableId(), moved.catalog());
   }
 
   private static boolean isStorageCall(Scalar scalar) {
@@ -91,6 +96,71 @@ public final class StorageFunctions {
                 /* canFail= */ false,
                 /* isConstantPerGroup= */ false,
                 /* isStrict= */ true));
+  }
+
+  /** The size of {@code lag(x)} is the {@code lag} of the size of {@code x}. */
+  private static Optional<ComputedColumns.Definition> findWindowDefinition(
+      Scalar scalar, Relation relation, Catalog catalog) {
+    if (!(scalar instanceof Call storageCall) || !isStorageCall(storageCall)) {
+      return Optional.empty();
+    }
+    if (relation instanceof Relation.Window window) {
+      for (WindowCall call : window.calls()) {
+        if (call.variable().equals(getArgument(scalar)) && returnsFirstArgumentOrNull(call)) {
+          var rowCall =
+              new Call(storageCall.routine(), call.arguments().subList(0, 1), scalar.type());
+          return Relations.listScans(window.input()).stream()
+              .flatMap(scan -> findDefinition(rowCall, scan, catalog).stream())
+              .findFirst()
+              .map(definition -> definition.withWindowResult(call.variable()));
+        }
+      }
+    }
+    return Relations.listChildren(relation).stream()
+        .flatMap(child -> findWindowDefinition(scalar, child, catalog).stream())
+        .findFirst();
+  }
+
+  private static boolean returnsFirstArgumentOrNull(WindowCall call) {
+    return call.routine().schema() == null
+        && call.routine().name().matches("lag|lead|(first|last|nth)_value")
+        && call.arguments().size() <= 2;
+  }
+
+  /**
+   * PostgreSQL stores a table function's result in tuples, which shortens a value's header. A row
+   * of one field does the same under every plan, after a header of 24 bytes.
+   */
+  private static Scalar rewriteForTableFunction(Scalar scalar, Relation root) {
+    if (!(scalar instanceof Call call)
+        || !isStorageCall(call)
+        || !(getArgument(call) instanceof Variable variable)
+        || !hasVariableLength(variable)
+        || !Relations.contains(root, operator -> isNewFunctionResult(operator, variable, root))) {
+      return scalar;
+    }
+    String name = call.routine().name();
+    return new Scalar.Template(
+        name.equals("pg_column_size")
+            ? List.of("NULLIF(pg_catalog.pg_column_size(ROW(", ")) - 24, 0)")
+            : List.of("pg_catalog." + name + "(", ")"),
+        List.of(variable),
+        List.of(call.routine()),
+        call.type());
+  }
+
+  /** Excludes the fields of a composite result, which can be compressed, unlike array elements. */
+  private static boolean isNewFunctionResult(Relation operator, Variable variable, Relation root) {
+    if (!(operator instanceof Relation.TableFunction(var columns, var item))) {
+      return false;
+    }
+    List<Variable> results = columns.stream().limit(item.operands().size()).toList();
+    return item.texts().getFirst().startsWith("ROWS FROM")
+        && results.contains(variable)
+        && item.operands().stream().noneMatch(operand -> mayBeStored(operand, root))
+        && IntStream.range(0, results.size())
+            .allMatch(index ->
+                Types.hasSameBase(results.get(index).type(), item.operands().get(index).type()));
   }
 
   private static boolean mayBeStored(Scalar value, Relation root) {
