@@ -12,5 +12,6 @@
 
 **Cost.** That error comes 0.5 s later.
 
-**Open.** The log entry's limit is unchanged; docs/clients.md now lists it.
+**The log entry's limit** is now 5 MiB, since 1,048,576 characters take up to 4 MiB. Such a command already travelled in parts of 96 KiB, and no reader checks its size, so no format changes.
+`SessionEquivalenceTest.readsASourceWithAStatementAtTheLimitOfCharacters` was an expected failure, and now uses four-byte characters.
 `SessionEquivalenceTest.readsASourceWithAStatementAtTheLimitOfCharacters` is expected to fail.

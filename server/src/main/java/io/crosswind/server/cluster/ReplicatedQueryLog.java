@@ -52,7 +52,9 @@ final class ReplicatedQueryLog implements QueryLog {
   /** Long enough for a leader's failure to be detected and another to be elected. */
   private static final Duration ELECTION_GRACE = Duration.ofSeconds(5);
 
-  private static final int MAX_COMMAND_BYTE_COUNT = 3 << 20;
+  /** SQL text at its limit of characters takes up to 4 MiB in UTF-8. */
+  private static final int MAX_COMMAND_BYTE_COUNT = 5 << 20;
+
   private static final int MAX_PART_BYTE_COUNT = 96 << 10;
   private static final int MAX_OVERDUE_COMMAND_COUNT = 8;
   private static final Duration CACHE_RETENTION = Duration.ofMinutes(1);

@@ -596,12 +596,10 @@ class SessionEquivalenceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a query must fit into a log entry of 3 MiB",
-      withExceptions = AssertionError.class)
   void readsASourceWithAStatementAtTheLimitOfCharacters() throws SQLException {
     String suffix = " */ min(id) FROM customers";
-    String sql = Strings.padEnd("SELECT /* ", (1 << 20) - suffix.length(), '€') + suffix;
+    String sql =
+        Strings.padEnd("SELECT /* ", (1 << 20) - suffix.length(), '€').replace("€", "😀") + suffix;
     try (Connection node = cluster.connect(0, "ana")) {
       assertThat(describeOutcome(node, sql)).isEqualTo("[1]");
     }
