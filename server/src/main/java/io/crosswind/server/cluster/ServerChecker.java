@@ -25,14 +25,18 @@ final class ServerChecker {
   /** A gateway that is connecting for the first time should cause no further login. */
   private static final long FIRST_LOGIN_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** After a cut, the server keeps the gateway's old connections until that has reconnected. */
+  private static final long RECONNECT_DELAY_NANOS = Duration.ofSeconds(4).toNanos();
+
   /** Each login takes one of the server's connections, so a successful one is rarely repeated. */
   private static final long LOGIN_VALIDITY_NANOS = Duration.ofMinutes(1).toNanos();
 
   /** The checks of one server, of which one runs at a time. */
   private static final class Probe {
-    private final long firstLoginNanos = System.nanoTime() + FIRST_LOGIN_DELAY_NANOS;
+    private long firstLoginNanos = System.nanoTime() + FIRST_LOGIN_DELAY_NANOS;
     private long nextStartNanos = System.nanoTime();
     private long nextLoginNanos = firstLoginNanos;
+    private boolean hasLoginFailed;
     private CompletableFuture<?> check = CompletableFuture.completedFuture(true);
   }
 
@@ -68,6 +72,13 @@ final class ServerChecker {
           Maps.filterValues(status.role().serverReachability(), isReachable -> !isReachable)
               .keySet());
     }
+    // A connected gateway reports nothing on its server, which tells the other nodes so.
+    suspects.removeIf(server ->
+        !activity.unresponsiveServers().contains(server)
+            && membership
+                .findGateway(server)
+                .filter(membership.getLocalNode()::equals)
+                .isPresent());
     List<ServerConfig> servers =
         suspects.isEmpty()
             ? List.of()
@@ -89,25 +100,40 @@ final class ServerChecker {
   }
 
   private void probeServer(ServerConfig server, Probe probe, boolean isGatewayFailing) {
+    boolean hasHandshake = RegionProber.measureHandshakeMillis(server).isPresent();
+    if (!hasHandshake && !probe.hasLoginFailed) {
+      probe.firstLoginNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
+      probe.nextLoginNanos = probe.firstLoginNanos;
+    }
     boolean isLoginDue =
-        System.nanoTime() - (isGatewayFailing ? probe.firstLoginNanos : probe.nextLoginNanos) >= 0;
-    Boolean isReachable =
-        RegionProber.measureHandshakeMillis(server).isPresent()
-            && (!isLoginDue || tryLogIn(server, probe));
+        System.nanoTime() - (isGatewayFailing ? probe.firstLoginNanos : probe.nextLoginNanos) >= 0
+            && (probe.hasLoginFailed || isGatewayFailing || !hasConnectedGateway(server.name()));
+    Boolean isReachable = hasHandshake && (!isLoginDue || tryLogIn(server, probe));
     if (!isReachable.equals(reachability.put(server.name(), isReachable))) {
       onChange.run();
     }
   }
 
+  /** Such a gateway may hold all but one of the server's {@code max_connections}. */
+  private boolean hasConnectedGateway(String server) {
+    return membership
+        .findGateway(server)
+        .flatMap(membership::findStatus)
+        .filter(status -> !status.role().serverReachability().containsKey(server))
+        .isPresent();
+  }
+
   private boolean tryLogIn(ServerConfig server, Probe probe) {
     try {
       loginCheck.accept(server);
+      probe.hasLoginFailed = false;
       probe.nextLoginNanos = System.nanoTime() + LOGIN_VALIDITY_NANOS;
       return true;
     } catch (QueryException failure) {
       probe.nextLoginNanos = System.nanoTime();
       // A server without a free connection refuses every node alike.
-      return failure.getError().sqlState().equals(SqlState.TOO_MANY_CONNECTIONS);
+      probe.hasLoginFailed = !failure.getError().sqlState().equals(SqlState.TOO_MANY_CONNECTIONS);
+      return !probe.hasLoginFailed;
     }
   }
 }

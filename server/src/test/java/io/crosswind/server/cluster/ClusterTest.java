@@ -39,6 +39,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterTest {
   private static final String SOURCES =
@@ -275,6 +276,73 @@ class ClusterTest {
       cluster.getNode("n1").cluster().watchGateway(() -> new GatewayActivity(Set.of(), Map.of()));
 
       awaitGateway(gateway, "n1");
+    }
+  }
+
+  @Test
+  void onlyARejectedNodeLogsInBesideAConnectedGateway() throws IOException {
+    try (var server = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress());
+        var cluster =
+            new TestCluster(
+                directory,
+                TestConfigs.createConfig(
+                    directory, 3, SOURCES.replace(":1/", ":" + server.getLocalPort() + "/")))) {
+      Cluster rejected = cluster.getNode("n0").cluster();
+      awaitGateway(rejected, "n0");
+      var rejectedCount = new AtomicLong();
+      var acceptedCount = new AtomicLong();
+      rejected.setLoginCheck(_ -> {
+        rejectedCount.incrementAndGet();
+        throw new QueryException(SqlState.INVALID_PASSWORD, "password authentication failed");
+      });
+      rejected.watchGateway(() -> new GatewayActivity(Set.of("crm"), Map.of()));
+      for (String node : List.of("n1", "n2")) {
+        Cluster accepted = cluster.getNode(node).cluster();
+        accepted.setLoginCheck(_ -> {
+          if (!accepted.getMembership().findGateway("crm").orElse("n0").equals("n0")) {
+            acceptedCount.incrementAndGet();
+          }
+          // This outcome counts as accepted, but is checked again within a second, not a minute.
+          throw new QueryException(SqlState.TOO_MANY_CONNECTIONS, "too many connections");
+        });
+        accepted.watchGateway(() -> new GatewayActivity(Set.of(), Map.of()));
+      }
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> !rejected.getMembership().findGateway("crm").orElse("n0").equals("n0"));
+      rejectedCount.set(0);
+      await().atMost(TIMEOUT).until(() -> rejectedCount.get() >= 2);
+      acceptedCount.set(0);
+      await().atMost(TIMEOUT).until(() -> rejectedCount.get() >= 5);
+
+      assertThat(acceptedCount).hasValue(0);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without a connected gateway, the nodes do not coordinate their login checks",
+      withExceptions = AssertionError.class)
+  void loginChecksOfSeveralNodesDoNotOverlap() throws IOException {
+    try (var server = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress());
+        var cluster =
+            new TestCluster(
+                directory,
+                TestConfigs.createConfig(
+                    directory, 2, SOURCES.replace(":1/", ":" + server.getLocalPort() + "/")))) {
+      var startedCount = new AtomicLong();
+      var countAtFirstLogout = new CompletableFuture<Long>();
+      for (String node : List.of("n0", "n1")) {
+        Cluster member = cluster.getNode(node).cluster();
+        member.setLoginCheck(_ -> {
+          startedCount.incrementAndGet();
+          Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+          countAtFirstLogout.complete(startedCount.get());
+        });
+        member.watchGateway(() -> new GatewayActivity(Set.of("crm"), Map.of()));
+      }
+
+      assertThat(countAtFirstLogout.join()).isEqualTo(1);
     }
   }
 
