@@ -22,7 +22,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +51,7 @@ final class OwnedServer implements AutoCloseable {
   private final ServerConfig config;
   private final long epoch;
   private final Supplier<ServerSession> connector;
+  private final LoginStallDetector stallDetector;
   private final LagTracker lagTracker;
   private final DoubleSupplier maxLagSeconds;
 
@@ -83,12 +83,14 @@ final class OwnedServer implements AutoCloseable {
       ServerConfig config,
       long epoch,
       Supplier<ServerSession> connector,
+      LoginStallDetector stallDetector,
       LagTracker lagTracker,
       DoubleSupplier maxLagSeconds) {
     this.config = config;
     this.epoch = epoch;
 
     this.connector = connector;
+    this.stallDetector = stallDetector;
     disk = new ServerDisk(config.name(), this::readStorage, shutdown);
     this.lagTracker = lagTracker;
     this.maxLagSeconds = maxLagSeconds;
@@ -228,15 +230,14 @@ final class OwnedServer implements AutoCloseable {
   /**
    * Returns a responsive session. It throws only for a ping or a connection attempt that began
    * after this call, never for an earlier failure.
-   *
-   * @param ping tests the server, with a timeout for each round trip
    */
-  ServerSession awaitResponsiveSession(Predicate<Duration> ping) {
+  ServerSession awaitResponsiveSession() {
     CompletableFuture<ServerSession> attempt = requireNonNull(nextAttempt.get());
 
     for (int pollCount = 0; ; pollCount++) {
       Optional<ServerSession> current = findSession().filter(ServerSession::isResponsive);
       if (current.isPresent()) {
+        stallDetector.clearStall();
         return current.get();
       }
 
@@ -244,7 +245,8 @@ final class OwnedServer implements AutoCloseable {
       if (attempt.isCompletedExceptionally()
           || (pollCount % POLLS_PER_PING == 0
               && !wasAttemptRejected
-              && !ping.test(MIN_PING_TIMEOUT.plusMillis((long) (lastRoundTripSeconds * 1e3))))) {
+              && !stallDetector.pingServer(
+                  MIN_PING_TIMEOUT.plusMillis((long) (lastRoundTripSeconds * 1e3))))) {
         throw new QueryException(SourceErrors.createUnreachableError("the server does not answer"));
       }
       attempt =
@@ -303,6 +305,7 @@ final class OwnedServer implements AutoCloseable {
     Duration delay = MIN_RECONNECT_DELAY;
     long outageStartNanos = System.nanoTime();
     while (!shutdown.isCancelled()) {
+      long attemptStartNanos = System.nanoTime();
       isAttemptRequested = false;
       wasAttemptRejected = false;
       CompletableFuture<ServerSession> attempt = nextAttempt.getAndSet(new CompletableFuture<>());
@@ -313,6 +316,7 @@ final class OwnedServer implements AutoCloseable {
         publishSession(opened);
         attempt.complete(opened);
         nextAttempt.getAndSet(new CompletableFuture<>()).complete(opened);
+        stallDetector.clearStall();
         superviseSession(opened);
         outageStartNanos = System.nanoTime() - opened.getSilenceNanos();
       } catch (RuntimeException failure) {
@@ -328,6 +332,9 @@ final class OwnedServer implements AutoCloseable {
                 || (error.cause() != QueryError.Cause.NO_REACHABLE_SERVER
                     && System.nanoTime() - outageStartNanos > LASTING_OUTAGE.toNanos());
         wasAttemptRejected = !error.sqlState().startsWith("08");
+        if (System.nanoTime() - attemptStartNanos < LAST_ATTEMPT_TIMEOUT.toNanos()) {
+          stallDetector.clearStall();
+        }
         attempt.completeExceptionally(failure);
         awaitNextAttempt(delay);
         delay = Collections.min(List.of(delay.multipliedBy(2), MAX_RECONNECT_DELAY));

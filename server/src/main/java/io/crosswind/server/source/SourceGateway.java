@@ -25,7 +25,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -105,8 +104,7 @@ public final class SourceGateway implements AutoCloseable {
     return nameSourceInErrors(
         server,
         () -> {
-          Predicate<Duration> ping = timeout -> driver.pingServer(server.getConfig(), timeout);
-          ServerSession session = server.awaitResponsiveSession(ping);
+          ServerSession session = server.awaitResponsiveSession();
           for (int sessionCount = 1; ; sessionCount++) {
             ServerSession reader = session;
             CompletableFuture<List<Long>> hashes =
@@ -118,10 +116,10 @@ public final class SourceGateway implements AutoCloseable {
                 .handle((_, _) -> true)
                 .completeOnTimeout(false, SILENCE_CHECK_MILLIS, TimeUnit.MILLISECONDS)
                 .join()) {
-              server.awaitResponsiveSession(ping);
+              server.awaitResponsiveSession();
             }
             if (hashes.isCompletedExceptionally() && sessionCount == 1) {
-              session = server.awaitResponsiveSession(ping);
+              session = server.awaitResponsiveSession();
             } else {
               return new CancellationToken().await(hashes);
             }
@@ -292,6 +290,10 @@ public final class SourceGateway implements AutoCloseable {
                     config.security(),
                     new SourceDriver.Ownership(nodeKey, Set.copyOf(nodeKeys), epoch),
                     spoolFactory),
+            new LoginStallDetector(
+                timeout -> driver.pingServer(server, timeout),
+                () -> tryLogIn(server.name()),
+                () -> membership.isServerUnreachable(server.name())),
             new LagTracker(
                 () -> fetchLogPosition(server.source()), lagProofs, () -> formatProofKey(server)),
             () -> config.limits().maxReplicaLagMs() / 1e3);

@@ -471,6 +471,53 @@ class CatalogServiceTest {
     assertThat(response.get()).isEqualTo(new SourceProbe.Response(false, null));
   }
 
+  @Test
+  void proofIsNotAwaitedLongWhileEveryLoginHangs() throws Exception {
+    ClusterConfig config = createConfig("b", TABLES);
+    var delegate = new FakeMembership(config, "n0", "n0", 1);
+    Membership membership =
+        Reflection.newProxy(
+            Membership.class,
+            (_, method, arguments) ->
+                method.getName().equals("isServerUnreachable")
+                    ? true
+                    : invokeMethod(method, delegate, arguments));
+    var isLoginBlocked = new AtomicBoolean(true);
+    var loginTimeout = new CompletableFuture<Boolean>();
+    SourceDriver driver =
+        createRejectedDriver("08001", () -> isLoginBlocked.get() && loginTimeout.join());
+    SourceProbe probe = startNode(config, "n0", membership, driver).getSourceProbe();
+    CompletableFuture<SourceProbe.Response> responseAfterOutage;
+    try {
+      assertThat(probe.sendRequest(createStaleRequest(config)).get().isReachable()).isFalse();
+      assertThat(probe.sendRequest(createStaleRequest(config)))
+          .succeedsWithin(Duration.ofSeconds(5))
+          .isEqualTo(new SourceProbe.Response(false, null));
+
+      // New logins succeed, but the gateway's attempt from the outage has not timed out yet.
+      isLoginBlocked.set(false);
+      responseAfterOutage = probe.sendRequest(createStaleRequest(config));
+      Thread.sleep(1_000);
+    } finally {
+      loginTimeout.complete(true);
+    }
+    assertThat(responseAfterOutage.get().change()).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a hanging login counts as a slow one until it has timed out at every node",
+      withExceptions = AssertionError.class)
+  void proofIsNotAwaitedLongWhenLoginsBeginToHang() throws Exception {
+    var loginTimeout = new CompletableFuture<Boolean>();
+    SourceDriver driver = createRejectedDriver("08001", loginTimeout::join);
+    try {
+      assertThat(requestProof(driver, driver)).succeedsWithin(Duration.ofSeconds(6));
+    } finally {
+      loginTimeout.complete(true);
+    }
+  }
+
   private CompletableFuture<SourceProbe.Response> requestProof(
       SourceDriver gatewayDriver, SourceDriver callerDriver) throws IOException {
     ClusterConfig config = createConfig("b", TABLES);
@@ -485,7 +532,7 @@ class CatalogServiceTest {
     return Reflection.newProxy(
         SourceDriver.class,
         (_, method, arguments) -> {
-          if (isRejected.getAsBoolean() && !method.getName().equals("pingServer")) {
+          if (!method.getName().equals("pingServer") && isRejected.getAsBoolean()) {
             throw new QueryException(sqlState, "the login is rejected");
           }
           return invokeMethod(method, driver, arguments);
