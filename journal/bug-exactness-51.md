@@ -6,8 +6,8 @@
 
 **Cause.** The analyzed tree does not say whether a name was qualified, so any token with the name counted.
 
-**Fix.** PostgreSQL parses such a statement again without the later schemas. If it is valid, none of its names needed them.
+**First fix.** PostgreSQL parsed such a statement again without the later schemas. It still got the error if another of its names needed one.
+
+**Fix.** The placeholder of bug-history-57.md, which no alias depends on.
 
 **Test.** `UnavailableRelationTest.aliasMayHaveTheNameOfAnUnavailableRelation`, which failed without the fix.
-
-**Cost.** Such a statement still gets the error if another of its names needs a later schema.

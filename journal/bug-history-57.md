@@ -6,10 +6,13 @@
 
 **Cause.** An unavailable relation is absent from the private PostgreSQL, and its error was looked up only if no relation had its name.
 
-**Fix.** After each analysis, an unqualified name that was resolved behind an unavailable relation of that name gets that relation's error.
+**First fix.** A relation that the query read got the error if its name was among the tokens. That missed row types, `LIKE` and Unicode escapes, and refused aliases (bug-exactness-51.md).
 
-**Test.** `UnavailableRelationTest.unavailableRelationHidesLaterSchemasOfTheSearchPath`, which failed without the fix.
+**Fix.** PostgreSQL decides. `SearchPathCheck` puts a placeholder view in the unavailable relation's position on `search_path`, and defines a function with the statement as its body, all rolled back.
+The statement gets the error if that fails or depends on the placeholder. Tokens only select the names to test. The check of a source that has not been imported had the same gaps, and now works alike.
 
-**Open.** As a row type, after `LIKE` or with Unicode escapes, the name still means the later schema's relation. No fix was attempted. `unavailableRelationHidesTheRowTypesOfLaterSchemas` is expected to fail.
+Committed placeholders would need no second parse, but browsing tools would list them.
 
-**Cost.** See bug-exactness-51.md.
+**Test.** `UnavailableRelationTest.unavailableRelationHidesLaterSchemasOfTheSearchPath`, and `unavailableRelationHidesTheRowTypesOfLaterSchemas`, which was expected to fail.
+
+**Cost.** While a relation is unavailable before the last schema of `search_path`, a statement with its name is parsed again. Not measured.

@@ -1,4 +1,4 @@
-# history-72: a table that a takeover restores has no row type (open)
+# history-72: a table that a takeover restores has no row type (partly open)
 
 **Found by** an independent test of the fix in bug-takeover-mapping.md.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The table exists only in the transaction of the analysis, so stages cannot name its type.
 
-**Not fixed.** No fix was attempted.
+**Fix.** If the edit keeps the table's columns and key, the installed table stays, and with it the row type.
 
-**Test.** None.
+**Open.** After an edit of the columns, or a removal, the type is still `record`.
+
+**Test.** `ViewRecoveryTest.takeoverRestoresEditedAndRemovedTables`. `UnavailableRelationTest.restoredTableWithOtherColumnsKeepsItsRowType` is expected to fail.

@@ -1,4 +1,4 @@
-# history-73: a query of whole rows switches to an edited `tables` entry (open)
+# history-73: a query of whole rows switches to an edited `tables` entry
 
 **Found by** an independent test of the fix of history-60, in one run.
 
@@ -6,6 +6,12 @@
 
 **Cause.** From the code: a changed row type restarts the query, and a restart on its first coordinator reads the current entry.
 
-**Not fixed.** No fix was attempted.
+**Fix.** A restart restores the entries of the query's first catalog, as a takeover does.
 
-**Test.** None.
+**Sibling.** A query that skipped an unreachable partition hashed only the remaining source tables. They then counted as migrated, so it read the current entry. The hash now comes from the node's catalog.
+
+**Limit.** If DDL has changed the edited entry's source tables too, the query reads the current entry; see bug-history-70.md.
+
+**Test.** `ViewRecoveryTest.restartReadsTheTableMappingOfTheSubmission`.
+
+**Cost.** A restart has the errors of a takeover: 40001 if an entry was edited and one of its sources was removed or has another `url`, and those of bug-history-72.md.

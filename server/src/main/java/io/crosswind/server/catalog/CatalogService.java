@@ -2,6 +2,8 @@ package io.crosswind.server.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
@@ -78,8 +80,10 @@ public final class CatalogService implements AutoCloseable {
   private final AtomicBoolean isStale = new AtomicBoolean();
   private final CancellationToken shutdown = new CancellationToken();
 
-  /** The configuration of each recent catalog, by {@code schemaVersion}. */
-  private final Map<Long, ClusterConfig> recentConfigs = new LinkedHashMap<>();
+  /** The configured tables of each recent catalog, by {@code schemaVersion}. */
+  private final Map<Long, List<PinnedTable>> recentConfigs = new LinkedHashMap<>();
+
+  private final Interner<PinnedTable> pinnedTableInterner = Interners.newWeakInterner();
 
   private volatile ClusterConfig config;
   private volatile Catalog catalog;
@@ -300,11 +304,11 @@ public final class CatalogService implements AutoCloseable {
     if (query.tables().isEmpty()) {
       return List.of();
     }
-    ClusterConfig queryConfig;
+    List<PinnedTable> configuredTables;
     synchronized (recentConfigs) {
-      queryConfig = recentConfigs.get(query.catalog().schemaVersion());
+      configuredTables = recentConfigs.get(query.catalog().schemaVersion());
     }
-    if (queryConfig == null) {
+    if (configuredTables == null) {
       throw new QueryException(
           QueryError.ofRefusal(
               SqlState.CANNOT_CONNECT_NOW,
@@ -312,13 +316,8 @@ public final class CatalogService implements AutoCloseable {
                   .formatted(MAX_RECENT_CONFIG_COUNT),
               IDLE_TICK.toMillis()));
     }
-    return queryConfig.tables().stream()
-        .filter(table -> query.tables().contains(CatalogInputs.qualifyName(table)))
-        .map(table ->
-            new PinnedTable(
-                table,
-                PinnedTable.hashSources(table, queryConfig),
-                CatalogInputs.hashDefinitions(table, query.catalog())))
+    return configuredTables.stream()
+        .filter(pinned -> query.tables().contains(CatalogInputs.qualifyName(pinned.table())))
         .toList();
   }
 
@@ -459,9 +458,19 @@ public final class CatalogService implements AutoCloseable {
   }
 
   private void recordConfig(Catalog merged, ClusterConfig mergedConfig) {
+    // A query's own catalog lacks the partitions that it skips, so its hashes would differ.
+    List<PinnedTable> configuredTables =
+        mergedConfig.tables().stream()
+            .map(table ->
+                new PinnedTable(
+                    table,
+                    PinnedTable.hashSources(table, mergedConfig),
+                    CatalogInputs.hashDefinitions(table, merged)))
+            .map(pinnedTableInterner::intern)
+            .toList();
     synchronized (recentConfigs) {
       recentConfigs.remove(merged.schemaVersion());
-      recentConfigs.put(merged.schemaVersion(), mergedConfig);
+      recentConfigs.put(merged.schemaVersion(), configuredTables);
       if (recentConfigs.size() > MAX_RECENT_CONFIG_COUNT) {
         recentConfigs.remove(recentConfigs.keySet().iterator().next());
       }

@@ -237,20 +237,33 @@ public final class LocalDatabase implements AutoCloseable {
       SessionSettings settings,
       String user,
       QueryContext context) {
-    return analyzeQuery(sql, parameterTypeOids, settings, user, context, null);
+    return analyzeQuery(
+        sql, parameterTypeOids, settings, user, context, null, /* isSubmitted= */ false);
   }
 
   /**
-   * Also replaces the tables of {@code restored}. Throws 57P03 unless it is based on the installed
-   * catalog.
+   * Resolves a query as at its submission: without the tables that have been configured since, and
+   * with those of {@code restored}. Throws 57P03 unless that is based on the installed catalog.
    */
-  public AnalyzedQuery analyzeQuery(
+  public AnalyzedQuery analyzeSubmittedQuery(
       String sql,
       List<Integer> parameterTypeOids,
       SessionSettings settings,
       String user,
       QueryContext context,
       @Nullable RestoredCatalog restored) {
+    return analyzeQuery(
+        sql, parameterTypeOids, settings, user, context, restored, /* isSubmitted= */ true);
+  }
+
+  private AnalyzedQuery analyzeQuery(
+      String sql,
+      List<Integer> parameterTypeOids,
+      SessionSettings settings,
+      String user,
+      QueryContext context,
+      @Nullable RestoredCatalog restored,
+      boolean isSubmitted) {
     AnalyzedQuery query =
         readSchema(current -> {
           if (restored != null
@@ -260,12 +273,19 @@ public final class LocalDatabase implements AutoCloseable {
                         SqlState.CANNOT_CONNECT_NOW, "the catalog changed during the analysis")
                     .withKind(QueryError.Kind.PERMANENT));
           }
+          Catalog catalog = current.schema.catalog();
+          List<TableName> addedTables =
+              isSubmitted ? SchemaOverlay.listAddedTables(catalog, context) : List.of();
+          RestoredCatalog queryCatalog =
+              restored == null
+                  ? new RestoredCatalog(catalog.schemaVersion(), catalog, List.of())
+                  : restored;
           try {
-            if (restored != null && !restored.restoredTables().isEmpty()) {
+            if (!addedTables.isEmpty() || !queryCatalog.restoredTables().isEmpty()) {
               return current.server.analysisPool.useConnection(
                   new CancellationToken(),
                   connection ->
-                      beginOverlay(current, connection, context, restored)
+                      beginOverlay(current, connection, context, queryCatalog, addedTables)
                           .analyzeQuery(sql, parameterTypeOids, settings, context));
             }
             return context.temporaryTables().isEmpty()
@@ -335,14 +355,22 @@ public final class LocalDatabase implements AutoCloseable {
       Instance current,
       PostgresConnection connection,
       QueryContext context,
-      RestoredCatalog restored) {
+      RestoredCatalog restored,
+      List<TableName> addedTables) {
+    // An installed table with the same definition stays, because stages can name its row type.
+    List<TableName> replacedTables =
+        restored.restoredTables().stream()
+            .filter(name ->
+                !current.schema.hasSameTable(requireNonNull(restored.catalog().tables().get(name))))
+            .toList();
     LogicalSchema schema =
         current.schema.withCatalog(LocalProfiles.applyProfile(restored.catalog(), current.profile));
     return current.server.beginWithLocks(
         connection,
         () -> {
           var overlay = new SchemaOverlay(current.analyzer, createViewEditor(connection), schema);
-          overlay.applyViews(context, restored.restoredTables());
+          overlay.hideAddedTables(addedTables);
+          overlay.applyViews(context, replacedTables);
           return overlay;
         });
   }

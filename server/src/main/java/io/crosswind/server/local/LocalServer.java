@@ -278,10 +278,11 @@ final class LocalServer implements AutoCloseable {
         CREATE ROLE %2$s LOGIN NOINHERIT;
         CREATE ROLE %4$s ROLE %1$s, %2$s;
         GRANT CREATE ON SCHEMA public TO %4$s;
+        GRANT CREATE ON DATABASE %5$s TO %4$s;
         SET LOCAL allow_system_table_mods = on;
         CREATE SCHEMA %3$s AUTHORIZATION %1$s\
         """
-            .formatted(WORKER_LOGIN, READER_LOGIN, WORK_SCHEMA, SCHEMA_ROLE));
+            .formatted(WORKER_LOGIN, READER_LOGIN, WORK_SCHEMA, SCHEMA_ROLE, DATABASE));
   }
 
   private String formatProvider() {

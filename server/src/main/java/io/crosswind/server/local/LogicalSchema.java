@@ -5,20 +5,18 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
-import io.crosswind.planner.schema.SqlText;
+import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.TableName;
-import io.crosswind.server.lexer.SearchPaths;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.NamedRelation;
 import io.crosswind.server.query.ViewDefinition;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -70,6 +68,16 @@ record LogicalSchema(
         .collect(ImmutableSet.toImmutableSet());
   }
 
+  /** Returns whether a table with the name, columns and key of {@code table} is installed. */
+  boolean hasSameTable(LogicalTable table) {
+    LogicalTable installed = catalog.tables().get(table.name());
+    return installed != null
+        && !missingRelations.containsKey(table.name())
+        && installed.primaryKey().equals(table.primaryKey())
+        && SchemaInstaller.formatCreateStatement(installed)
+            .equals(SchemaInstaller.formatCreateStatement(table));
+  }
+
   NamedRelation describeRelation(TableName name) {
     View view = views.get(name);
     return view == null
@@ -105,31 +113,11 @@ record LogicalSchema(
         .orElseGet(() -> new QueryException(error));
   }
 
-  /**
-   * Throws if a name in {@code sql} may mean an unavailable relation, in place of which PostgreSQL
-   * has found one in a later schema of {@code searchPath}.
-   *
-   * @param isResolvable whether {@code sql} is valid under a given {@code search_path}
-   */
-  void checkSearchPath(
-      String sql, String searchPath, QueryTree tree, Predicate<String> isResolvable) {
-    List<String> schemas = SearchPaths.parseSearchPath(searchPath);
-    for (TableName resolved : findTables(tree.listValues("relid"))) {
-      for (int index = 0; index < schemas.indexOf(resolved.schema()); index++) {
-        var name = new TableName(schemas.get(index), resolved.name());
-        QueryError cause =
-            missingRelations.getOrDefault(name, catalog.unavailableTables().get(name));
-        if (cause != null
-            && SearchPaths.hasUnqualifiedName(sql, name.name())
-            && !isResolvable.test(
-                schemas.stream()
-                    .limit(index + 1L)
-                    .map(SqlText::quoteIdentifier)
-                    .collect(Collectors.joining(",")))) {
-          throw new UnavailableRelationException(name, cause);
-        }
-      }
-    }
+  /** Returns why each table or view that this server lacks is unavailable. */
+  Map<TableName, QueryError> mapUnavailableRelations() {
+    Map<TableName, QueryError> causes = new LinkedHashMap<>(catalog.unavailableTables());
+    causes.putAll(missingRelations);
+    return causes;
   }
 
   private static boolean isNamedInMessage(TableName table, String message) {

@@ -21,7 +21,6 @@ import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.NamedRelation;
 import io.crosswind.server.query.ResultColumn;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -69,11 +68,15 @@ final class QueryAnalyzer {
       String sql, List<Integer> parameterTypeOids, SessionSettings settings, LogicalSchema schema) {
     return server.analysisPool.useConnection(
         new CancellationToken(),
-        connection ->
-            translateStatement(
-                parseStatement(
-                    connection, sql, parameterTypeOids, settings, schema, /* isInsert= */ false),
-                schema));
+        connection -> {
+          ParsedStatement statement =
+              parseStatement(
+                  connection, sql, parameterTypeOids, settings, schema, /* isInsert= */ false);
+          SearchPathCheck check = createSearchPathCheck(connection, statement, settings);
+          check.checkRelations(schema.mapUnavailableRelations());
+          check.checkSources(schema.catalog(), schema.relationNames().values());
+          return translateStatement(statement, schema);
+        });
   }
 
   /** Accepts one SELECT, or one INSERT if {@code isInsert}. */
@@ -99,12 +102,6 @@ final class QueryAnalyzer {
     List<ValueType> parameterTypes =
         description.parameterTypeOids().stream().map(oid -> getType(oid, -1)).toList();
     QueryTree tree = readTree(connection, sql, parameterTypes, parameters, isInsert);
-    schema.checkSearchPath(
-        sql,
-        settings.searchPath(),
-        tree,
-        searchPath ->
-            isResolvable(connection, sql, parameterTypeOids, parameters, searchPath, schema));
     return new ParsedStatement(sql, description.parameterTypeOids(), description.fields(), tree);
   }
 
@@ -171,23 +168,23 @@ final class QueryAnalyzer {
     }
   }
 
-  private static boolean isResolvable(
-      PostgresConnection connection,
-      String sql,
-      List<Integer> parameterTypeOids,
-      Map<String, String> settings,
-      String searchPath,
-      LogicalSchema schema) {
-    Map<String, String> changedSettings = new HashMap<>(settings);
-    changedSettings.put("search_path", searchPath);
-    try {
-      var _ = describeStatement(connection, sql, parameterTypeOids, changedSettings, schema);
-    } catch (QueryException | UnavailableRelationException _) {
-      return false;
-    }
-    // In a transaction, the settings outlive the pipeline.
-    connection.executePipeline(List.of(LocalSettings.createCommand(settings)));
-    return true;
+  /** If the check needs a transaction, it begins one, which the pool rolls back. */
+  static SearchPathCheck createSearchPathCheck(
+      PostgresConnection connection, ParsedStatement statement, SessionSettings settings) {
+    PipelineExecutor pipeline =
+        commands -> {
+          if (!connection.isInTransaction()) {
+            connection.execute("BEGIN");
+          }
+          return connection.executePipeline(commands);
+        };
+    return new SearchPathCheck(
+        pipeline,
+        settings,
+        statement.sql(),
+        () ->
+            SourceCastCheck.createFunction(
+                pipeline, statement.sql(), statement.parameterTypeOids()));
   }
 
   private static QueryTree readTree(

@@ -221,11 +221,12 @@ final class SchemaInstaller {
     EnumLabelBindings.checkLabels(definition, schema.catalog());
     editor.connection().execute("BEGIN");
     String sql = editor.adaptToInputs(definition);
-    AnalyzedQuery query =
-        analyzer.translateStatement(
-            analyzer.parseStatement(
-                editor.connection(), sql, List.of(), settings, schema, /* isInsert= */ false),
-            schema);
+    QueryAnalyzer.ParsedStatement statement =
+        analyzer.parseStatement(
+            editor.connection(), sql, List.of(), settings, schema, /* isInsert= */ false);
+    QueryAnalyzer.createSearchPathCheck(editor.connection(), statement, settings)
+        .checkRelations(schema.mapUnavailableRelations());
+    AnalyzedQuery query = analyzer.translateStatement(statement, schema);
     for (NamedRelation relation : query.relations()) {
       // Only text with its own settings has unqualified names.
       if (definition.settings() != null

@@ -1,5 +1,6 @@
 package io.crosswind.server.local;
 
+import com.google.common.collect.Maps;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Constant;
@@ -7,6 +8,7 @@ import io.crosswind.planner.algebra.Scalar.Parameter;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
@@ -76,6 +78,7 @@ final class SchemaOverlay {
   private final Map<Long, String> rowTypeFields = new HashMap<>();
 
   private final Map<Long, String> restoredTableFields = new HashMap<>();
+  private final Set<TableName> addedTables = new HashSet<>();
   private int hiddenTableCount;
 
   private record CreatedView(ViewDefinition definition, String adaptedSql) {}
@@ -107,6 +110,24 @@ final class SchemaOverlay {
       }
     }
     return names;
+  }
+
+  /** Returns the tables that have been configured since the submission of a query. */
+  static List<TableName> listAddedTables(Catalog catalog, QueryContext pinnedContext) {
+    List<String> readNames =
+        pinnedContext.pinnedTables().stream().map(pinned -> pinned.table().name()).toList();
+    return pinnedContext.droppedViews().stream()
+        .filter(name -> !readNames.contains(name))
+        .map(ViewEditor::qualifyName)
+        .filter(name ->
+            catalog.tables().containsKey(name) || catalog.unavailableTables().containsKey(name))
+        .toList();
+  }
+
+  /** Must precede {@link #applyViews}, because a view's text may have unqualified names. */
+  void hideAddedTables(List<TableName> names) {
+    addedTables.addAll(names);
+    names.stream().filter(schema.relationNames()::containsValue).forEach(this::hideTable);
   }
 
   /** An overlay locks views in another order than a statement that names several of them. */
@@ -184,6 +205,8 @@ final class SchemaOverlay {
       String sql, List<Integer> declaredTypeOids, SessionSettings settings, QueryContext context) {
     context.temporaryTables().forEach(this::createTemporaryTable);
     ParsedStatement statement = parseStatement(sql, declaredTypeOids, settings, context.isInsert());
+    QueryAnalyzer.createSearchPathCheck(editor.connection(), statement, settings)
+        .checkSources(schema.catalog(), schema.relationNames().values());
     List<Integer> typeOids = new ArrayList<>(statement.parameterTypeOids());
     List<ValueType> arrayTypes = new ArrayList<>();
     List<QueryContext.TableDefinition> readTables = new ArrayList<>();
@@ -340,6 +363,9 @@ final class SchemaOverlay {
     ParsedStatement statement =
         analyzer.parseStatement(
             editor.connection(), sql, declaredTypeOids, settings, schema, isInsert);
+    QueryAnalyzer.createSearchPathCheck(editor.connection(), statement, settings)
+        .checkRelations(
+            Maps.filterKeys(schema.mapUnavailableRelations(), name -> !addedTables.contains(name)));
     if (replacementTypeOids.keySet().stream().anyMatch(statement.tree()::hasNonNullConstant)) {
       throw new QueryException(
           SqlState.FEATURE_NOT_SUPPORTED,

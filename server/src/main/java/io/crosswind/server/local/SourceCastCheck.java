@@ -85,24 +85,36 @@ public final class SourceCastCheck {
 
   /** Analyzes {@code sql} under the current settings. Nothing is executed. */
   public void checkStatement(String sql, List<Integer> declaredOids) {
+    createFunction(pipeline, sql, declaredOids);
+    checkTrees(FUNCTION_TREE_SQL, "pg_temp.analyzed_write");
+  }
+
+  /** Creates the function {@code pg_temp.analyzed_write}, whose body is {@code sql}. */
+  public static void createFunction(
+      PipelineExecutor pipeline, String sql, List<Integer> declaredOids) {
     // The description also proves that sql is one statement, so it cannot end the function's body.
     List<String> typeOids =
-        executeCommand(Command.describeStatement(sql).withParameterTypes(declaredOids))
+        pipeline
+            .executePipeline(
+                List.of(Command.describeStatement(sql).withParameterTypes(declaredOids)))
+            .getFirst()
             .parameterTypeOids()
             .stream()
             .map(Integer::toUnsignedString)
             .toList();
     CommandResult typeNames =
-        executeCommand(
-            Command.of(
-                "SELECT pg_catalog.format_type(id, -1) FROM pg_catalog.unnest($1::pg_catalog.oid[]) AS id",
-                ArrayLiterals.encodeStrings(typeOids)));
+        pipeline
+            .executePipeline(
+                List.of(
+                    Command.of(
+                        "SELECT pg_catalog.format_type(id, -1) FROM pg_catalog.unnest($1::pg_catalog.oid[]) AS id",
+                        ArrayLiterals.encodeStrings(typeOids))))
+            .getFirst();
     pipeline.executePipeline(
         List.of(
             Command.of(
                 "CREATE FUNCTION pg_temp.analyzed_write() RETURNS pg_catalog.void BEGIN ATOMIC\n%s\n;END"
                     .formatted(replaceParameters(sql, typeNames.getRows())))));
-    checkTrees(FUNCTION_TREE_SQL, "pg_temp.analyzed_write");
   }
 
   /** Checks the defaults, generated columns, constraints and indexes of {@code quotedName}. */

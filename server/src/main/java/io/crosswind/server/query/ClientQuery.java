@@ -64,6 +64,20 @@ public record ClientQuery(
         context);
   }
 
+  public ClientQuery withContext(QueryContext newContext) {
+    return new ClientQuery(
+        user,
+        sql,
+        parameterTypeOids,
+        parameterValues,
+        settings,
+        options,
+        timeoutMillis,
+        skippedSources,
+        receivedNanos,
+        newContext);
+  }
+
   public ClientQuery withSkippedSources(List<String> sources) {
     return new ClientQuery(
         user,

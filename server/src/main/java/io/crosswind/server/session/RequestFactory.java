@@ -218,7 +218,7 @@ final class RequestFactory {
         0,
         new CancellationToken(),
         () ->
-            database.analyzeQuery(
+            database.analyzeSubmittedQuery(
                 sql,
                 parameterTypeOids,
                 origin.settings(),
@@ -246,7 +246,6 @@ final class RequestFactory {
       AnalyzedQuery query;
       try {
         query = analysis.get();
-        SearchPathCheck.checkSources(query, settings);
         PendingImportCheck.checkQuery(query, settings);
       } catch (QueryException failure) {
         String sqlState = failure.getError().sqlState();

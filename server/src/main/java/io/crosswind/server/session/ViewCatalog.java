@@ -198,11 +198,24 @@ public final class ViewCatalog {
     query.relations().forEach(relation -> collectViews(relation, views));
     context.views().forEach(view -> views.put(view.name(), view));
     Set<String> droppedNames = new LinkedHashSet<>(context.droppedViews());
-    // A view that is saved later must not hide a relation of another schema.
-    query.relations().stream()
-        .map(relation -> relation.name().name())
-        .filter(name -> !views.containsKey(name) && !isConfigured(name))
+    // A view or table that is added later must not hide a relation of another schema.
+    Catalog queryCatalog = query.catalog();
+    Streams.concat(
+            query.relations().stream().map(NamedRelation::name),
+            listRowTypeRelations(query).stream(),
+            views.values().stream()
+                .filter(view -> view.settings() != null)
+                .flatMap(view -> view.inputs().stream())
+                .map(ViewDefinition.Input::name))
+        .filter(name -> !name.schema().equals(SCHEMA))
+        .map(TableName::name)
+        .filter(name -> !views.containsKey(name))
+        .filter(name -> !queryCatalog.viewColumns().containsKey(new TableName(SCHEMA, name)))
         .forEach(droppedNames::add);
+    // A transaction may also have dropped a saved view that a table hides.
+    droppedNames.removeIf(name ->
+        queryCatalog.tables().containsKey(new TableName(SCHEMA, name))
+            || queryCatalog.unavailableTables().containsKey(new TableName(SCHEMA, name)));
     return new QueryContext(
         List.copyOf(views.values()),
         List.copyOf(droppedNames),
@@ -212,6 +225,24 @@ public final class ViewCatalog {
         context.binaryColumns(),
         context.isTableInput(),
         context.includesText());
+  }
+
+  /** Returns the tables whose row type, or an array of it, an expression of {@code query} has. */
+  private static List<TableName> listRowTypeRelations(AnalyzedQuery query) {
+    Set<String> typeNames = new LinkedHashSet<>();
+    Relations.containsScalar(
+        query.relation(),
+        node -> {
+          typeNames.add(node.type().name());
+          return false;
+        });
+    return typeNames.stream()
+        .filter(name -> name.contains("."))
+        .map(SqlLexer::tokenizeSql)
+        .filter(tokens -> tokens.size() >= 3)
+        .map(tokens -> new TableName(tokens.getFirst().value(), tokens.get(2).value()))
+        .filter(query.catalog().tables()::containsKey)
+        .toList();
   }
 
   /** Adds the saved and configured views that {@code relation} reads, each after its inputs. */

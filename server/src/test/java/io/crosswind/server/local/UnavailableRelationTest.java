@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.postgres.TestPostgres;
+import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryContext;
+import io.crosswind.server.query.RestoredCatalog;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +58,7 @@ class UnavailableRelationTest {
           List.of(
               "SELECT count(*) AS invoices FROM crm.invoices",
               "SELECT FROM crm.invoices AS invoices",
+              "SELECT count(*) AS invoices, $1::int FROM crm.invoices, totals",
               "WITH invoices AS (TABLE crm.invoices) TABLE invoices")) {
         assertThat(resolveSchema(database, sql, "public, crm")).as(sql).isEqualTo("crm");
       }
@@ -66,20 +70,26 @@ class UnavailableRelationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the relations that a query reads are checked",
-      withExceptions = AssertionError.class)
   void unavailableRelationHidesTheRowTypesOfLaterSchemas() {
     try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
       database.installCatalog(CATALOG, Map.of());
 
-      assertThat(resolveSchema(database, "SELECT (NULL::invoices).* FROM totals", "public, crm"))
-          .isEqualTo("source billing is unreachable");
+      for (String sql :
+          List.of(
+              "SELECT (NULL::invoices).* FROM totals",
+              "SELECT '{(1)}'::invoices[] FROM totals",
+              "SELECT $1::invoices FROM totals",
+              "SELECT 'Invoices'::regclass FROM totals",
+              "TABLE U&\"invoic\\0065s\"",
+              "TABLE U&\"invoic!+000065s\" UESCAPE '!'")) {
+        assertThat(resolveSchema(database, sql, "public, crm"))
+            .as(sql)
+            .isEqualTo("source billing is unreachable");
+      }
     }
   }
 
   @Test
-  @ExpectedToFail(value = "a context hides only views", withExceptions = AssertionError.class)
   void tableThatWasAbsentAtTheSubmissionHidesNoRelation() {
     try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
       database.installCatalog(
@@ -91,6 +101,35 @@ class UnavailableRelationTest {
 
       assertThat(resolveSchema(database, "TABLE totals", "public, crm", WITHOUT_TOTALS))
           .isEqualTo("crm");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "stages cannot name a type of the analysis's transaction",
+      withExceptions = AssertionError.class)
+  void restoredTableWithOtherColumnsKeepsItsRowType() {
+    try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
+      database.installCatalog(
+          createCatalog(List.of(), createTable("public", "fees", "id integer", "tax integer")),
+          Map.of());
+      LogicalTable original = createTable("public", "fees", "id integer");
+      var restored =
+          new RestoredCatalog(
+              database.getCatalog().schemaVersion(),
+              createCatalog(List.of(), original),
+              List.of(original.name()));
+
+      AnalyzedQuery query =
+          database.analyzeSubmittedQuery(
+              "SELECT f FROM fees f",
+              List.of(),
+              SessionSettings.createDefault("UTC"),
+              "analyst",
+              QueryContext.EMPTY,
+              restored);
+
+      assertThat(query.columns().getFirst().type().name()).isEqualTo("public.fees");
     }
   }
 
@@ -124,12 +163,13 @@ class UnavailableRelationTest {
       LocalDatabase database, String sql, String searchPath, QueryContext context) {
     try {
       return database
-          .analyzeQuery(
+          .analyzeSubmittedQuery(
               sql,
               List.of(),
               new SessionSettings("UTC", "ISO, MDY", "postgres", 1, "hex", searchPath),
               "analyst",
-              context)
+              context,
+              null)
           .relations()
           .getFirst()
           .name()

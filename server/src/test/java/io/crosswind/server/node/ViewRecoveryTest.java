@@ -19,6 +19,8 @@ import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -94,6 +96,7 @@ class ViewRecoveryTest {
         - {name: removed, source: sales, table: items}
         - {name: replaced, source: sales, table: items}
         - {name: moved, source: crm, table: customers}
+        - {name: scaled, source: sales, table: items, columns: {total: n * 2}}
         - name: divided
           partition_column: n
           partitions: [{source: sales, table: items, values: [1]}]
@@ -103,6 +106,8 @@ class ViewRecoveryTest {
         - {name: computed, source: sales, table: replacement}
         - {name: divided, source: sales, table: replacement}
         - {name: moved, source: sales, table: replacement}
+        - {name: scaled, source: sales, table: items, columns: {total: n * 3}}
+        - {name: items, source: sales, table: replacement, columns: {added: n + 1}}
         """;
     String view = "- {name: doubled, sql: SELECT 2 * n AS n FROM computed}\n";
     Map<String, String> expectedValues =
@@ -111,6 +116,8 @@ class ViewRecoveryTest {
             "SELECT computed::text FROM computed", "(2,1x)",
             "SELECT to_json(computed) ->> 'label' FROM computed", "1x",
             "TABLE doubled", "4",
+            "SELECT concat(pg_typeof(s), (jsonb_populate_record(NULL::scaled, to_jsonb(s))).total) FROM scaled s",
+                "scaled2",
             "SELECT n FROM removed JOIN divided USING (n) JOIN replaced USING (n)", "1",
             "SELECT count(*) FROM divided JOIN computed ON computed.n > divided.n", "1");
     try (TestCluster cluster = TestCluster.startUnshared(3);
@@ -127,6 +134,19 @@ class ViewRecoveryTest {
       String gatedSql = "SELECT (%s) FROM sales.gated WHERE n = 10";
       Map<String, ApiClient.Response> submissions =
           Maps.toMap(expectedValues.keySet(), sql -> coordinator.postSql(gatedSql.formatted(sql)));
+      List<ApiClient.Response> unqualifiedSubmissions =
+          Stream.of(
+                  "SELECT i::text FROM items i",
+                  "SELECT json_populate_record(NULL::items, json_build_object('n', 1))::text")
+              .map(sql ->
+                  coordinator.sendRequest(
+                      "POST",
+                      "/v1/queries",
+                      "{\"sql\": \"%s\", \"settings\": {\"search_path\": \"public, sales\"}}"
+                          .formatted(gatedSql.formatted(sql)),
+                      "Content-Type",
+                      "application/json"))
+              .toList();
       ApiClient.Response movedSubmission =
           coordinator.postSql(gatedSql.formatted("SELECT count(*) FROM moved"));
 
@@ -147,6 +167,10 @@ class ViewRecoveryTest {
                 survivor.getPath(survivor.waitForQuery(submission.getValue()) + "/results").body())
             .as(submission.getKey())
             .contains("[[\"%s\"]]".formatted(expectedValues.get(submission.getKey())));
+      }
+      for (ApiClient.Response submission : unqualifiedSubmissions) {
+        assertThat(survivor.getPath(survivor.waitForQuery(submission) + "/results").body())
+            .contains("[[\"(1)\"]]");
       }
       assertThat(survivor.getPath(survivor.waitForQuery(movedSubmission)).body())
           .contains("40001", "was reconfigured");
@@ -183,6 +207,30 @@ class ViewRecoveryTest {
 
       assertThat(survivor.getPath(survivor.waitForQuery(submission) + "/results").body())
           .contains("[[\"300\"]]");
+    }
+  }
+
+  @Test
+  void restartReadsTheTableMappingOfTheSubmission() throws Exception {
+    String table = "- {name: fees, source: crm, table: charges, columns: {%s}}\n";
+    try (TestCluster cluster = TestCluster.startUnshared(1);
+        var client = new ApiClient(cluster, 0, "root", "");
+        PostgresConnection gate = cluster.getSource().openConnection("sales")) {
+      createGatedView(gate);
+      cluster.getSource().executeScript("crm", "CREATE TABLE charges AS SELECT 300 AS cents");
+      cluster.updateConfig(0, text -> addRelations(text, table.formatted("cents: cents + 1"), ""));
+      TestPostgres.waitUntil(() -> describeOutcome(cluster, "TABLE fees").equals("[301]"));
+      String sql = "SELECT jsonb_agg(f) FILTER (WHERE cents > n) -> 0 FROM fees f, sales.gated";
+      CompletableFuture<String> outcome =
+          CompletableFuture.supplyAsync(
+              () -> describeOutcome(cluster, sql), Thread::startVirtualThread);
+      TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 1);
+
+      cluster.updateConfig(0, text -> addRelations(text, table.formatted("tax: cents / 10"), ""));
+      TestPostgres.waitUntil(() -> describeOutcome(cluster, "SELECT tax FROM fees").equals("[30]"));
+      gate.executeScript("SELECT pg_advisory_unlock(42)");
+
+      assertThat(outcome.join()).isEqualTo("[{\"cents\": 301}]");
     }
   }
 

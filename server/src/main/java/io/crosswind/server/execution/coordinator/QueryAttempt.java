@@ -9,6 +9,7 @@ import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.execution.worker.Assignment;
+import io.crosswind.server.query.ClientQuery;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.QueryState;
@@ -343,8 +344,16 @@ final class QueryAttempt {
                             .catalogService()
                             .refreshChangedSource(source, request.query().tables()),
                     Thread::startVirtualThread)));
+    ClientQuery origin = request.origin();
+    if (origin.context().pinnedTables().isEmpty()) {
+      origin =
+          origin.withContext(
+              origin
+                  .context()
+                  .withPinnedTables(services.catalogService().pinTables(request.query())));
+    }
     return requestBuilder.buildRequest(
-        request.origin(), Instant.ofEpochMilli(savedReport.submittedEpochMs()));
+        origin, Instant.ofEpochMilli(savedReport.submittedEpochMs()));
   }
 
   private void publishOutcome(
