@@ -9,6 +9,7 @@ import io.crosswind.planner.algebra.Scalar.Comparator;
 import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Volatility;
 import io.crosswind.planner.dialect.ExactText;
+import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +104,7 @@ public final class SystemCatalog {
       """;
 
   private final Function<List<Command>, List<CommandResult>> ownerSession;
+  private final Map<List<Object>, Object> fixedLookups;
   private final Cache<List<Object>, Object> lookups =
       Caffeine.newBuilder().maximumSize(MAX_CACHED_LOOKUP_COUNT).executor(Runnable::run).build();
 
@@ -118,7 +121,41 @@ public final class SystemCatalog {
    * {@code ownerSession} runs a pipeline as the owner, with only {@code pg_catalog} in its path.
    */
   public SystemCatalog(Function<List<Command>, List<CommandResult>> ownerSession) {
+    this(ownerSession, Map.of());
+  }
+
+  private SystemCatalog(
+      Function<List<Command>, List<CommandResult>> ownerSession,
+      Map<List<Object>, Object> fixedLookups) {
     this.ownerSession = ownerSession;
+    this.fixedLookups = fixedLookups;
+  }
+
+  /**
+   * Returns a catalog that also resolves the row type of an uncommitted table, as {@code typeName}.
+   * That name must be in schema {@code pg_temp}.
+   */
+  public SystemCatalog withRowType(
+      String typeName, long relationOid, long typeOid, long arrayOid, List<Column> columns) {
+    Map<List<Object>, Object> results = new HashMap<>(fixedLookups);
+    results.put(createCacheKey(TYPE_SQL, typeOid, -1), typeName);
+    results.put(createCacheKey(TYPE_SQL, arrayOid, -1), typeName + "[]");
+    results.put(
+        createCacheKey(TYPE_PROPERTIES_SQL, typeName),
+        new TypeProperties(false, null, relationOid));
+    results.put(
+        createCacheKey(TYPE_PROPERTIES_SQL, typeName + "[]"), new TypeProperties(false, null, 0));
+    results.put(
+        createCacheKey(ATTRIBUTES_SQL, relationOid),
+        IntStream.range(0, columns.size())
+            .mapToObj(index ->
+                new Attribute(index + 1, columns.get(index).name(), columns.get(index).type()))
+            .toList());
+    return new SystemCatalog(ownerSession, results);
+  }
+
+  private static List<Object> createCacheKey(String sql, Object... keys) {
+    return List.of(sql, List.of(keys));
   }
 
   /** Forgets all objects, after a change of the schema. */
@@ -216,6 +253,9 @@ public final class SystemCatalog {
 
   /** Returns the routine of an entry of {@code pg_cast}. */
   Optional<Routine> findCast(String sourceType, String targetType) {
+    if (sourceType.startsWith("pg_temp.") || targetType.startsWith("pg_temp.")) {
+      return Optional.empty();
+    }
     return lookUp(
         rows ->
             rows.stream()
@@ -322,8 +362,8 @@ public final class SystemCatalog {
   /** {@code reader} may look up further objects. */
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
   private <T> T lookUp(Function<List<CommandResult.Row>, T> reader, String sql, Object... keys) {
-    List<Object> cacheKey = List.of(sql, List.of(keys));
-    T value = (T) lookups.getIfPresent(cacheKey);
+    List<Object> cacheKey = createCacheKey(sql, keys);
+    T value = (T) fixedLookups.getOrDefault(cacheKey, lookups.getIfPresent(cacheKey));
     if (value == null) {
       Command command =
           Command.of(sql, Stream.of(keys).map(Object::toString).toArray(String[]::new));

@@ -446,6 +446,29 @@ public final class LocalDatabase implements AutoCloseable {
       Runnable onStart,
       Consumer<Batch> output,
       CancellationToken cancellation) {
+    return executeStage(
+        List.of(),
+        operation,
+        definitions,
+        finishedInputs,
+        columnTypes,
+        settings,
+        onStart,
+        output,
+        cancellation);
+  }
+
+  /** Also runs {@code typeDefinitions}, which create temporary types for this stage only. */
+  public LocalTiming executeStage(
+      List<String> typeDefinitions,
+      Operation.LocalSql operation,
+      List<Input> definitions,
+      List<List<Spool>> finishedInputs,
+      List<ValueType> columnTypes,
+      SessionSettings settings,
+      Runnable onStart,
+      Consumer<Batch> output,
+      CancellationToken cancellation) {
     long queuedNanos = System.nanoTime();
     return useConnection(
         getInstance().server.stagePool,
@@ -454,6 +477,10 @@ public final class LocalDatabase implements AutoCloseable {
           long startNanos = System.nanoTime();
           onStart.run();
           try {
+            if (!typeDefinitions.isEmpty()) {
+              connection.execute("BEGIN");
+              typeDefinitions.forEach(connection::execute);
+            }
             new StageStatement(connection, cancellation, tableBudget)
                 .execute(operation, definitions, finishedInputs, columnTypes, settings, output);
           } catch (QueryException failure) {

@@ -23,6 +23,7 @@ import io.crosswind.server.query.NamedRelation;
 import io.crosswind.server.query.ResultColumn;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,16 @@ final class QueryAnalyzer {
         new SystemCatalog(commands ->
             server.lookupPool.useConnection(
                 new CancellationToken(), connection -> connection.executePipeline(commands)));
+  }
+
+  private QueryAnalyzer(QueryAnalyzer original, SystemCatalog systemCatalog) {
+    server = original.server;
+    functions = original.functions;
+    this.systemCatalog = systemCatalog;
+  }
+
+  QueryAnalyzer withSystemCatalog(UnaryOperator<SystemCatalog> change) {
+    return new QueryAnalyzer(this, change.apply(systemCatalog));
   }
 
   /** Must be called when an extension has been created. */

@@ -1,6 +1,7 @@
 package io.crosswind.server.local;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Constant;
@@ -9,6 +10,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
@@ -52,6 +54,9 @@ final class SchemaOverlay {
   private static final String OIDS_SQL =
       "SELECT typrelid, oid, typarray FROM pg_type WHERE oid = (SELECT reltype FROM pg_class WHERE oid = to_regclass($1))";
 
+  private static final String BUILT_IN_TYPE_SQL =
+      "SELECT oid FROM pg_type WHERE typname = $1 AND typnamespace = 'pg_catalog'::regnamespace";
+
   private static final String FIELDS_SQL =
       "SELECT attname, atttypid, attcollation, atttypmod FROM pg_attribute JOIN pg_type t ON attrelid = typrelid"
           + " WHERE t.oid = $1 AND attnum > 0 ORDER BY attnum";
@@ -63,7 +68,7 @@ final class SchemaOverlay {
       SELECT format_type(id, -1) FROM base JOIN pg_type ON oid = id WHERE typcategory = 'A' AND typtype = 'b'\
       """;
 
-  private final QueryAnalyzer analyzer;
+  private QueryAnalyzer analyzer;
   private final ViewEditor editor;
   private final LogicalSchema schema;
 
@@ -78,6 +83,11 @@ final class SchemaOverlay {
   private final Map<Long, String> rowTypeFields = new HashMap<>();
 
   private final Map<Long, String> restoredTableFields = new HashMap<>();
+
+  /** The row types of restored tables. Each stage creates those that it uses. */
+  private final Map<TableName, List<Column>> stageRowTypes = new HashMap<>();
+
+  private final Set<Long> stageTypeOids = new HashSet<>();
   private final Set<TableName> addedTables = new HashSet<>();
   private int hiddenTableCount;
 
@@ -227,6 +237,8 @@ final class SchemaOverlay {
       }
     });
     AnalyzedQuery query = analyzer.translateStatement(statement, schema);
+    Map<TableName, List<Column>> viewColumns = new HashMap<>(query.catalog().viewColumns());
+    viewColumns.putAll(stageRowTypes);
     return new AnalyzedQuery(
         sql,
         Relations.rewriteScalars(query.relation(), this::replaceRelationOid),
@@ -237,14 +249,14 @@ final class SchemaOverlay {
                     new ResultColumn(
                         "?column?", removeArrayConstraints(column.type()), 0, (short) -1, -1))
                 .toList()
-            : query.columns(),
+            : query.columns().stream().map(SchemaOverlay::restoreTypeName).toList(),
         typeOids,
         Stream.concat(query.parameterTypes().stream(), arrayTypes.stream()).toList(),
         query.tables(),
         query.relations().stream()
             .filter(relation -> !relation.name().schema().equals(TEMPORARY_SCHEMA))
             .toList(),
-        query.catalog(),
+        query.catalog().withViewColumns(viewColumns),
         readTables);
   }
 
@@ -266,10 +278,44 @@ final class SchemaOverlay {
         List.of(
             SchemaInstaller.formatCreateStatement(
                 Objects.requireNonNull(schema.catalog().tables().get(name)))));
-    long typeOid =
-        editor.queryCatalog(OIDS_SQL, SqlText.quoteTableName(name)).getFirst().getLong(1);
-    restoredTableFields.put(
-        registerRelation(name), describeRowType(typeOid, /* hasModifiers= */ true));
+    CommandResult.Row oids = editor.queryCatalog(OIDS_SQL, SqlText.quoteTableName(name)).getFirst();
+    // In a stage, a temporary type would hide a built-in one of its name.
+    if (editor.queryCatalog(BUILT_IN_TYPE_SQL, name.name()).isEmpty()) {
+      registerStageRowType(name, oids);
+    } else {
+      restoredTableFields.put(
+          registerRelation(name), describeRowType(oids.getLong(1), /* hasModifiers= */ true));
+    }
+  }
+
+  private void registerStageRowType(TableName table, CommandResult.Row oids) {
+    var typeName = new TableName(TEMPORARY_SCHEMA, table.name());
+    List<Column> columns = Objects.requireNonNull(schema.catalog().tables().get(table)).columns();
+    String quotedName =
+        editor.queryCatalog("SELECT quote_ident($1)", table.name()).getFirst().getString(0);
+    analyzer =
+        analyzer.withSystemCatalog(catalog ->
+            catalog.withRowType(
+                TEMPORARY_SCHEMA + "." + quotedName,
+                oids.getLong(0),
+                oids.getLong(1),
+                oids.getLong(2),
+                columns));
+    schema.relationNames().put(oids.getLong(0), table);
+    stageRowTypes.put(typeName, columns);
+    stageTypeOids.addAll(List.of(oids.getLong(1), oids.getLong(2)));
+  }
+
+  /** Gives one of {@link #stageRowTypes} the name that clients know. */
+  private static ResultColumn restoreTypeName(ResultColumn column) {
+    String name =
+        column.type().name().replaceFirst("^pg_temp\\.", LogicalSchema.DEFAULT_SCHEMA + ".");
+    return new ResultColumn(
+        column.name(),
+        new ValueType(name, column.type().collation()),
+        column.typeOid(),
+        column.typeLength(),
+        column.typeModifier());
   }
 
   /** Adds the columns of each restored table to its range table entries. */
@@ -366,10 +412,11 @@ final class SchemaOverlay {
     QueryAnalyzer.createSearchPathCheck(editor.connection(), statement, settings)
         .checkRelations(
             Maps.filterKeys(schema.mapUnavailableRelations(), name -> !addedTables.contains(name)));
-    if (replacementTypeOids.keySet().stream().anyMatch(statement.tree()::hasNonNullConstant)) {
+    if (Sets.union(replacementTypeOids.keySet(), stageTypeOids).stream()
+        .anyMatch(statement.tree()::hasNonNullConstant)) {
       throw new QueryException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "a constant cannot have the row type of a temporary table or an uncommitted view");
+          "a constant cannot have the row type of a temporary table or an uncommitted view, or of a reconfigured table");
     }
     for (TableName name : schema.findTables(statement.tree().listValues("relid"))) {
       CreatedView view = createdViews.get(name);

@@ -99,6 +99,19 @@ public record QueryContext(
         pinnedTables);
   }
 
+  public QueryContext withoutViews(List<String> names) {
+    return new QueryContext(
+        views.stream().filter(view -> !names.contains(view.name())).toList(),
+        droppedViews,
+        temporaryTables,
+        isInsert,
+        parameters,
+        binaryColumns,
+        isTableInput,
+        includesText,
+        pinnedTables);
+  }
+
   public QueryContext withPinnedTables(List<PinnedTable> tables) {
     return new QueryContext(
         views,

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnavailableRelationTest {
   private static final Catalog CATALOG =
@@ -105,9 +104,6 @@ class UnavailableRelationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "stages cannot name a type of the analysis's transaction",
-      withExceptions = AssertionError.class)
   void restoredTableWithOtherColumnsKeepsItsRowType() {
     try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
       database.installCatalog(

@@ -8,8 +8,9 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.Timeouts;
+import io.crosswind.server.config.ViewConfig;
 import io.crosswind.server.execution.worker.Assignment;
-import io.crosswind.server.query.ClientQuery;
+import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.QueryState;
@@ -344,16 +345,30 @@ final class QueryAttempt {
                             .catalogService()
                             .refreshChangedSource(source, request.query().tables()),
                     Thread::startVirtualThread)));
-    ClientQuery origin = request.origin();
-    if (origin.context().pinnedTables().isEmpty()) {
-      origin =
-          origin.withContext(
-              origin
-                  .context()
-                  .withPinnedTables(services.catalogService().pinTables(request.query())));
+    QueryContext original = request.origin().context();
+    try {
+      return buildRequest(
+          request,
+          original.pinnedTables().isEmpty()
+              ? original.withPinnedTables(services.catalogService().pinTables(request.query()))
+              : original);
+    } catch (QueryException failure) {
+      if (savedReport.attempt() > 1
+          || !failure.getError().sqlState().equals(SqlState.SERIALIZATION_FAILURE)) {
+        throw failure;
+      }
+      // An edited entry's source is gone. The current entries fit only the current views.
+      List<String> configuredViews =
+          services.config().get().views().stream().map(ViewConfig::name).toList();
+      return buildRequest(
+          request, original.withPinnedTables(List.of()).withoutViews(configuredViews));
     }
+  }
+
+  private QueryRequest buildRequest(QueryRequest request, QueryContext newContext) {
     return requestBuilder.buildRequest(
-        origin, Instant.ofEpochMilli(savedReport.submittedEpochMs()));
+        request.origin().withContext(newContext),
+        Instant.ofEpochMilli(savedReport.submittedEpochMs()));
   }
 
   private void publishOutcome(

@@ -2,6 +2,7 @@ package io.crosswind.server.execution.worker;
 
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,7 +15,8 @@ import java.util.regex.Pattern;
  * The type of a whole row of a table or view. The private PostgreSQL resolves it by name when a
  * stage runs.
  *
- * @param columns the name and type of each column, in order
+ * @param columns the name and type of each column, in order; for a temporary type, as in CREATE
+ *     TYPE
  */
 public record RowType(TableName relation, List<String> columns) {
   /** The planner appends such columns to a query's own catalog. */
@@ -42,8 +44,33 @@ public record RowType(TableName relation, List<String> columns) {
                 relation,
                 columns.stream()
                     .filter(column -> !column.name().startsWith(COMPUTED_COLUMN_PREFIX))
-                    .map(column -> column.name() + "::" + column.type().name())
+                    .map(column ->
+                        hasTemporarySchema(relation)
+                            ? formatAttribute(column)
+                            : column.name() + "::" + column.type().name())
                     .toList()));
+  }
+
+  /** Returns whether the stage must create this type, because no node's schema has it any more. */
+  boolean isTemporary() {
+    return hasTemporarySchema(relation);
+  }
+
+  private static boolean hasTemporarySchema(TableName relation) {
+    return relation.schema().equals("pg_temp");
+  }
+
+  String formatCreateStatement() {
+    return "CREATE TYPE %s AS (%s)"
+        .formatted(SqlText.quoteTableName(relation), String.join(", ", columns));
+  }
+
+  private static String formatAttribute(Column column) {
+    String collation = column.type().collation();
+    return SqlText.quoteIdentifier(column.name())
+        + " "
+        + column.type().name()
+        + (collation == null ? "" : " COLLATE " + collation);
   }
 
   private static void collectTypes(String text, Catalog catalog, Set<RowType> types) {

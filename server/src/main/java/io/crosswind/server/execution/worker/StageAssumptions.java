@@ -72,6 +72,13 @@ public record StageAssumptions(
         null, catalog.locale(), types, collations, describeLibraries(catalog), rowTypes);
   }
 
+  List<String> listTypeDefinitions() {
+    return rowTypes.stream()
+        .filter(RowType::isTemporary)
+        .map(RowType::formatCreateStatement)
+        .toList();
+  }
+
   /** Throws an error that makes the coordinator plan again, unless this node agrees. */
   void checkNode(Site site, WorkerServices services) {
     if (sourceIdentity != null && site instanceof Site.Server server) {
@@ -106,7 +113,8 @@ public record StageAssumptions(
       }
     }
     for (RowType type : rowTypes) {
-      if (RowType.findType(type.relation(), installed).filter(type::equals).isEmpty()) {
+      if (!type.isTemporary()
+          && RowType.findType(type.relation(), installed).filter(type::equals).isEmpty()) {
         throw createError(
             site,
             "other columns in relation %s than the query's plan".formatted(type.relation().name()));

@@ -373,6 +373,7 @@ final class StageRun {
       services
           .localDatabase()
           .executeStage(
+              assumptions.listTypeDefinitions(),
               sql,
               stage.inputs(),
               inputs,
