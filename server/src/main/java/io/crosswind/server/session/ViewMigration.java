@@ -2,13 +2,17 @@ package io.crosswind.server.session;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.SourceProfile;
+import io.crosswind.planner.schema.UserType;
 import io.crosswind.server.cluster.SavedView;
 import io.crosswind.server.cluster.ViewStore;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.query.TypeBinding;
 import io.crosswind.server.query.ViewDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -16,7 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives each view that 0.2.0 saved the inputs and enum labels that it has when this node first
- * installs it, and saves them in the log. Thread-safe.
+ * installs it, and saves them in the log. So it does with the type bindings that a view lacks.
+ * Thread-safe.
  */
 final class ViewMigration {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewMigration.class);
@@ -54,11 +59,65 @@ final class ViewMigration {
               migratedViews.put(view, migrated);
               unsavedViews.add(migrated);
             });
+      } else if (lacksBindings(view)) {
+        recordBindings(view);
       }
     }
     if (!unsavedViews.isEmpty()) {
       Thread.startVirtualThread(this::saveInputs);
     }
+  }
+
+  /** A log of version 3 has no type bindings, and a schema that 0.2.0 cached has no label IDs. */
+  private boolean lacksBindings(SavedView view) {
+    // Until a source is imported, another source's type may have the name of its type.
+    if (!database.getCatalog().sources().values().stream().allMatch(SourceProfile::isImported)) {
+      return false;
+    }
+    List<TypeBinding> bindings = addInputs(view).typeBindings();
+    List<UserType> types = database.getCatalog().userTypes();
+    if (bindings.isEmpty()) {
+      return !migratedViews.containsKey(view)
+          && (view.settings() != null
+              || view.sql().contains(" COLLATE ")
+              || types.stream().map(UserType::name).anyMatch(view.sql()::contains));
+    }
+    return bindings.stream()
+        .filter(binding -> !binding.labels().isEmpty() && binding.labelsById().isEmpty())
+        .anyMatch(binding ->
+            types.stream()
+                .anyMatch(type ->
+                    !type.labelsById().isEmpty() && binding.key().equals("TYPE " + type.name())));
+  }
+
+  private void recordBindings(SavedView view) {
+    SavedView previous = addInputs(view);
+    database
+        .completeViewDefinition(view.name(), view.sql())
+        .ifPresent(installed -> {
+          ViewDefinition saved = previous.toDefinition();
+          Map<String, String> labels = new TreeMap<>(installed.enumLabels());
+          labels.putAll(saved.enumLabels());
+          var migrated =
+              new SavedView(
+                  new ViewDefinition(
+                      saved.name(),
+                      saved.sql(),
+                      saved.inputs(),
+                      saved.settings(),
+                      labels,
+                      saved.origin(),
+                      saved.attributeNames(),
+                      installed.typeBindings()),
+                  view.owner(),
+                  view.version(),
+                  previous.inputNames());
+          migratedViews.put(view, migrated);
+          if (!migrated.equals(previous)) {
+            unsavedViews.remove(previous);
+            unsavedViews.add(migrated);
+          }
+        });
   }
 
   /** Blocks. After a failure, the next call tries again. */

@@ -3,6 +3,7 @@ package io.crosswind.server.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hashing;
 import com.google.common.reflect.Reflection;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.schema.Catalog;
@@ -19,6 +20,7 @@ import io.crosswind.server.cluster.ViewTransaction;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.query.TypeBinding;
 import io.crosswind.server.query.ViewDefinition;
 import io.crosswind.server.security.AccessControl;
 import java.nio.file.Path;
@@ -29,20 +31,62 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class ViewMigrationTest {
   private static final TableName TABLE = new TableName("public", "t");
 
+  private static final String VIEW_SQL =
+      "SELECT public.x FROM public.t public(x) WHERE 'new'::public.phase IS NOT NULL";
+  private static final Map<String, String> LABELS_BY_ID = Map.of("crm.1", "new");
+
   @Test
   void savesInputsOfViewThatEarlierReleaseSaved(@TempDir Path directory) throws Exception {
-    var snapshot =
-        new ViewSnapshot(
-            1,
-            List.of(
-                new SavedView(
-                    "old",
-                    "ana",
-                    "SELECT public.x FROM public.t public(x) WHERE 'new'::public.phase IS NOT NULL")));
+    ViewTransaction commit = migrateView(directory, new SavedView("old", "ana", VIEW_SQL));
+
+    SavedView saved = commit.savedViews().getFirst();
+    assertThat(commit.expectedVersions()).isEqualTo(Map.of("old", 0L));
+    assertThat(saved.inputs())
+        .containsExactly(new ViewDefinition.Input(TABLE, List.of("id"), Map.of("id", "bigint")));
+    assertThat(saved.enumLabels()).isEqualTo(LABELS_BY_ID);
+    assertThat(ViewCatalog.listInputNames(saved)).doesNotContain("x");
+  }
+
+  static List<List<TypeBinding>> listIncompleteBindings() {
+    long hash =
+        Hashing.farmHashFingerprint64()
+            .hashUnencodedChars("CREATE TYPE public.phase AS ENUM ('new')")
+            .asLong();
+    return List.of(
+        List.of(),
+        List.of(
+            new TypeBinding(
+                "TYPE public.phase", hash, Map.of(), List.of("new"), Map.of(), Map.of())));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listIncompleteBindings")
+  void savesTheBindingsThatAViewLacks(List<TypeBinding> bindings, @TempDir Path directory)
+      throws Exception {
+    var origin =
+        new ViewDefinition.Origin(VIEW_SQL, List.of(), SessionSettings.createDefault("UTC"));
+    var definition =
+        new ViewDefinition("old", VIEW_SQL, List.of(), null, Map.of(), origin, Map.of(), bindings);
+
+    ViewTransaction commit = migrateView(directory, new SavedView(definition, "ana", 7, List.of()));
+
+    SavedView saved = commit.savedViews().getFirst();
+    assertThat(commit.expectedVersions()).isEqualTo(Map.of("old", 7L));
+    assertThat(saved.typeBindings())
+        .extracting(TypeBinding::labelsById)
+        .containsExactly(LABELS_BY_ID);
+    assertThat(saved.enumLabels()).isEqualTo(LABELS_BY_ID);
+    assertThat(saved.origin()).isEqualTo(origin);
+  }
+
+  private static ViewTransaction migrateView(Path directory, SavedView view) throws Exception {
+    var snapshot = new ViewSnapshot(1, List.of(view));
     var commit = new CompletableFuture<ViewTransaction>();
     ViewStore store =
         Reflection.newProxy(
@@ -89,12 +133,7 @@ class ViewMigrationTest {
       views.installLatestViews();
 
       assertThat(commit).isDone();
-      SavedView saved = commit.join().savedViews().getFirst();
-      assertThat(commit.join().expectedVersions()).isEqualTo(Map.of("old", 0L));
-      assertThat(saved.inputs())
-          .containsExactly(new ViewDefinition.Input(TABLE, List.of("id"), Map.of("id", "bigint")));
-      assertThat(saved.enumLabels()).isEqualTo(Map.of("crm.1", "new"));
-      assertThat(ViewCatalog.listInputNames(saved)).doesNotContain("x");
+      return commit.join();
     }
   }
 
