@@ -13,6 +13,6 @@ The statement gets the error if that fails or depends on the placeholder. Tokens
 
 Committed placeholders would need no second parse, but browsing tools would list them.
 
-**Test.** `UnavailableRelationTest.unavailableRelationHidesLaterSchemasOfTheSearchPath`, and `unavailableRelationHidesTheRowTypesOfLaterSchemas`, which was expected to fail.
+**Test.** `UnavailableRelationTest.unavailableRelationHidesLaterSchemasOfTheSearchPath`, and `unavailableRelationHidesTheRowTypesOfLaterSchemas`, which was expected to fail. For DDL and writes, `StaleCatalogTest.temporaryTableUsesNoRelationBehindAnUnavailableOne`.
 
 **Cost.** While a relation is unavailable before the last schema of `search_path`, a statement with its name is parsed again. Not measured.

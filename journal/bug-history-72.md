@@ -1,4 +1,4 @@
-# history-72: a table that a takeover restores has no row type (partly open)
+# history-72: a table that a takeover restores has no row type
 
 **Found by** an independent test of the fix in bug-takeover-mapping.md.
 
@@ -8,6 +8,11 @@
 
 **Fix.** If the edit keeps the table's columns and key, the installed table stays, and with it the row type.
 
-**Open.** After an edit of the columns, or a removal, the type is still `record`.
+Otherwise the analysis names the type `pg_temp.name`, its columns travel in `StageAssumptions`, and each stage that uses it creates it in its transaction.
+Renaming the node's own table for the stage would have blocked all analyses of it.
 
-**Test.** `ViewRecoveryTest.takeoverRestoresEditedAndRemovedTables`. `UnavailableRelationTest.restoredTableWithOtherColumnsKeepsItsRowType` is expected to fail.
+**Open.** A constant of that type, such as `'(1)'::name`, fails with 0A000, because another connection prints constants. From the code, the type is still `record` for a table with a built-in type's name, which it would hide in the stage, and for a view that the takeover recreates.
+
+**Test.** `ViewRecoveryTest.takeoverRestoresEditedAndRemovedTables` and `UnavailableRelationTest.restoredTableWithOtherColumnsKeepsItsRowType`. `restoredRelationKeepsItsRowTypeInEveryCase` is expected to fail.
+
+**Cost.** A node of an earlier build refuses such a stage.

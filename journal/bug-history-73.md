@@ -10,8 +10,11 @@
 
 **Sibling.** A query that skipped an unreachable partition hashed only the remaining source tables. They then counted as migrated, so it read the current entry. The hash now comes from the node's catalog.
 
-**Limit.** If DDL has changed the edited entry's source tables too, the query reads the current entry; see bug-history-70.md.
+**Limits.** If DDL has changed the edited entry's source tables too, the query reads the current entry; see bug-history-70.md.
+If one of its sources was removed or has another `url`, the query runs as if submitted now: with the current entries and configured views.
 
-**Test.** `ViewRecoveryTest.restartReadsTheTableMappingOfTheSubmission`.
+**Failed attempt.** The takeover's 40001 for that case failed `MixedConfigurationTest.queryWaitsUntilItsCoordinatorAndGatewayAgreeOnASourcesUrl`: a reload must not fail such queries.
 
-**Cost.** A restart has the errors of a takeover: 40001 if an entry was edited and one of its sources was removed or has another `url`, and those of bug-history-72.md.
+**Test.** `ViewRecoveryTest.restartReadsTheTableMappingOfTheSubmission`, and `CatalogServiceTest.restoresAnEditedEntryForAQueryThatSkipsAPartition`.
+
+**Cost.** A restart after an edit waits for a refresh of the entry's sources, and has the limits of bug-history-72.md.

@@ -22,6 +22,7 @@ import io.crosswind.server.batch.ByteBudget;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.PeriodicTask;
+import io.crosswind.server.lexer.SearchPaths;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
@@ -597,6 +598,46 @@ public final class LocalDatabase implements AutoCloseable {
                     MAX_VIEW_LOCK_TIME.toMillis(), () -> VIEW_LOCK_TIMEOUT, execution);
           });
     }
+  }
+
+  /** Returns whether {@link #checkSearchPath} can throw for {@code settings}. */
+  public boolean hasIncompleteSchema(SessionSettings settings) {
+    LogicalSchema schema = getInstance().schema;
+    List<String> path = SearchPaths.parseSearchPath(settings.searchPath());
+    return path.size() > 1
+        && (schema.mapUnavailableRelations().keySet().stream()
+                .anyMatch(name -> path.contains(name.schema()))
+            || schema.catalog().sources().entrySet().stream()
+                .anyMatch(
+                    source -> path.contains(source.getKey()) && !source.getValue().isImported()));
+  }
+
+  /**
+   * Throws if a name in {@code sql}, which changes a temporary table, means an unavailable
+   * relation.
+   *
+   * @param context has the views of the transaction of {@code pipeline}
+   * @param definition creates an object that depends on the relations and types of {@code sql}
+   */
+  public void checkSearchPath(
+      PipelineExecutor pipeline,
+      String sql,
+      SessionSettings settings,
+      String user,
+      QueryContext context,
+      Runnable definition) {
+    LogicalSchema schema = getInstance().schema;
+    Map<TableName, QueryError> causes = schema.mapUnavailableRelations();
+    causes.keySet().removeAll(SchemaOverlay.listChangedViews(schema, context));
+    var check = new SearchPathCheck(pipeline, settings, sql, definition);
+    try {
+      check.checkRelations(causes);
+    } catch (UnavailableRelationException failure) {
+      // Looking up the grants may install views, which must not wait for this transaction's locks.
+      pipeline.executePipeline(List.of(Command.of("ROLLBACK")));
+      throw failure.toQueryException(grants.apply(user));
+    }
+    check.checkSources(schema.catalog(), schema.relationNames().values());
   }
 
   /** Runs commands under a login that can read no table, and undoes all their effects. */

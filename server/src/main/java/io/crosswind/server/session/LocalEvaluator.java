@@ -343,6 +343,10 @@ public final class LocalEvaluator {
                 : database.runAsUser(context, user, token, action));
   }
 
+  LocalDatabase getDatabase() {
+    return database;
+  }
+
   Catalog getCatalog() {
     return database.getCatalog();
   }

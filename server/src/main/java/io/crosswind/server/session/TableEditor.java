@@ -16,6 +16,7 @@ import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.local.AttributeBindings;
 import io.crosswind.server.local.EnumLabelBindings;
+import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.local.LocalSettings;
 import io.crosswind.server.local.PipelineExecutor;
 import io.crosswind.server.local.SourceCastCheck;
@@ -27,6 +28,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -305,6 +307,15 @@ record TableEditor(
               AttributeBindings.checkAttributes(pipeline, table.schema().definition());
               pipeline.executePipeline(commands);
               List<Command> executions = List.of(Command.of(sql));
+              evaluator
+                  .getDatabase()
+                  .checkSearchPath(
+                      pipeline,
+                      sql,
+                      parameters.toSettings(),
+                      user,
+                      Objects.requireNonNullElse(likeContext, QueryContext.EMPTY),
+                      () -> pipeline.executePipeline(executions));
               // CREATE TABLE stores no value, and must keep the role of likeContext.
               var _ =
                   table.columns().isEmpty()
@@ -322,8 +333,24 @@ record TableEditor(
     return changed;
   }
 
-  /** Throws SQLSTATE 0A000 if {@code sql} needs a cast that only a source can evaluate. */
+  /**
+   * Throws SQLSTATE 0A000 if {@code sql} needs a cast that only a source can evaluate, or the error
+   * of an unavailable relation whose row type it names.
+   */
   void checkStatementCasts(TemporaryTable table, String sql, List<Integer> parameterTypeOids) {
+    LocalDatabase database = evaluator.getDatabase();
+    if (database.hasIncompleteSchema(parameters.toSettings())) {
+      runOnEmptyTable(
+          table,
+          pipeline ->
+              database.checkSearchPath(
+                  pipeline,
+                  sql,
+                  parameters.toSettings(),
+                  user,
+                  QueryContext.EMPTY,
+                  () -> SourceCastCheck.createFunction(pipeline, sql, parameterTypeOids)));
+    }
     checkCasts(table, check -> check.checkStatement(sql, parameterTypeOids));
   }
 
@@ -339,9 +366,12 @@ record TableEditor(
 
   private void checkCasts(TemporaryTable table, Consumer<SourceCastCheck> action) {
     Catalog catalog = evaluator.getCatalog();
-    if (!SourceCastCheck.hasSourceCasts(catalog)) {
-      return;
+    if (SourceCastCheck.hasSourceCasts(catalog)) {
+      runOnEmptyTable(table, pipeline -> action.accept(new SourceCastCheck(pipeline, catalog)));
     }
+  }
+
+  private void runOnEmptyTable(TemporaryTable table, Consumer<PipelineExecutor> action) {
     List<Command> commands = loadTable(table.withRows(ConstantRows.EMPTY));
     var _ =
         evaluator.runAndRollBack(
@@ -352,7 +382,7 @@ record TableEditor(
             pipeline -> {
               AttributeBindings.checkAttributes(pipeline, table.schema().definition());
               pipeline.executePipeline(commands);
-              action.accept(new SourceCastCheck(pipeline, catalog));
+              action.accept(pipeline);
               return table;
             });
   }

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Changes a source between two polls. The source {@code down} has never been reachable. */
 class StaleCatalogTest {
@@ -127,6 +129,34 @@ class StaleCatalogTest {
           .hasMessageContaining("source \"down\" is on search_path");
       assertThat(TestCluster.queryRows(behind, "TABLE us.rates")).containsExactly("7");
       assertThat(TestCluster.queryRows(ahead, "TABLE rates")).containsExactly("7");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"public, source \"down\"", "down, is on search_path"})
+  void temporaryTableUsesNoRelationBehindAnUnavailableOne(String firstSchema, String message)
+      throws Exception {
+    server.executeScript("us", "CREATE TABLE IF NOT EXISTS ledger AS SELECT 7 AS id");
+    node.awaitTable("us.ledger");
+    node.configure(
+        "available",
+        "tables: [{name: ledger, source: down}, {name: available, source: us, table: ledger}]\n");
+    try (Connection connection = node.connect("currentSchema=" + firstSchema + ",us");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE notes (LIKE us.ledger, ledger json)");
+      assertThat(
+              statement.executeUpdate(
+                  "INSERT INTO notes (ledger) VALUES (to_json(ROW(1)::us.ledger))"))
+          .isOne();
+
+      for (String sql :
+          List.of(
+              "CREATE TEMP TABLE copied (LIKE ledger)",
+              "ALTER TABLE notes ADD entries ledger[]",
+              "UPDATE notes SET ledger = to_json(ROW(1)::ledger)",
+              "SELECT to_json(ROW(1)::ledger) FROM notes")) {
+        assertThatThrownBy(() -> statement.execute(sql), sql).hasMessageContaining(message);
+      }
     }
   }
 

@@ -9,7 +9,6 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.postgres.TestPostgres;
-import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.RestoredCatalog;
 import java.nio.file.Path;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnavailableRelationTest {
   private static final Catalog CATALOG =
@@ -105,27 +105,48 @@ class UnavailableRelationTest {
 
   @Test
   void restoredTableWithOtherColumnsKeepsItsRowType() {
+    assertThat(resolveRestoredType("fees", "SELECT f FROM fees f")).isEqualTo("public.fees");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "these types exist only in the transaction of the analysis",
+      withExceptions = AssertionError.class)
+  void restoredRelationKeepsItsRowTypeInEveryCase() {
+    assertThat(
+            List.of(
+                resolveRestoredType("fees", "SELECT '(1)'::fees"),
+                resolveRestoredType("path", "SELECT p FROM path p"),
+                resolveRestoredType("fees", "SELECT c FROM copied c")))
+        .containsExactly("public.fees", "public.path", "public.copied");
+  }
+
+  /** Returns the result type after {@code table} has gained a column, or the error message. */
+  private String resolveRestoredType(String table, String sql) {
     try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
       database.installCatalog(
-          createCatalog(List.of(), createTable("public", "fees", "id integer", "tax integer")),
-          Map.of());
-      LogicalTable original = createTable("public", "fees", "id integer");
+          createCatalog(List.of(), createTable("public", table, "id integer", "tax integer")),
+          Map.of("copied", "SELECT id FROM " + table));
+      LogicalTable original = createTable("public", table, "id integer");
       var restored =
           new RestoredCatalog(
               database.getCatalog().schemaVersion(),
               createCatalog(List.of(), original),
               List.of(original.name()));
-
-      AnalyzedQuery query =
-          database.analyzeSubmittedQuery(
-              "SELECT f FROM fees f",
+      return database
+          .analyzeSubmittedQuery(
+              sql,
               List.of(),
               SessionSettings.createDefault("UTC"),
               "analyst",
               QueryContext.EMPTY,
-              restored);
-
-      assertThat(query.columns().getFirst().type().name()).isEqualTo("public.fees");
+              restored)
+          .columns()
+          .getFirst()
+          .type()
+          .name();
+    } catch (QueryException failure) {
+      return failure.getError().message();
     }
   }
 

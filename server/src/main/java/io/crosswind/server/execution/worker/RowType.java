@@ -1,6 +1,7 @@
 package io.crosswind.server.execution.worker;
 
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
