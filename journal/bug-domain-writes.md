@@ -10,16 +10,16 @@ Constraints on text were also skipped if the source had another locale.
 
 **Fix.** After the rows are loaded, the write's transaction adds the missing constraints to the domain as `NOT VALID`, and the rollback removes them.
 PostgreSQL then checks exactly what it would at the source. Unique names keep concurrent writes from waiting for each other.
-A query's rows are parsed into a staging table first. A node also evaluates clock calls, casts through text, `EXTRACT` and the base type's extension,
+A query's rows are parsed into a staging table first, and its literals and parameters are parsed again with the constraints. A node also evaluates clock calls, casts through text, `EXTRACT` and the base type's extension,
 and uses the logical locale. Any other constraint refuses each new value with 0A000, except a NULL that it is certain to accept.
 
 `temporaryTableRefusesNullForANotNullDomain` wrote such an unchecked value, so its domain's CHECK is now built in. Its assertions are unchanged.
 
-**Open.** A query parses an array or composite literal, or a parameter, without those constraints, also under `INSERT ... SELECT`.
+**Open.** A query that writes no table accepts an array or composite literal, or a parameter, that violates those constraints.
 
 **Test.** `TemporaryTableTypesTest`, `DerivedTypesTest.refusesANullElementOfANotNullDomain` and
 `ImportedTypesTest.temporaryTableRefusesAValueThatAFunctionOfTheSourceRejects`, which failed without the fix.
-`insertSelectChecksTheElementsOfAnArrayLiteral` and `temporaryTableAcceptsAValueThatAFunctionOfTheSourceAccepts` are expected to fail.
+`queryChecksTheElementsOfAnArrayLiteral` and `temporaryTableAcceptsAValueThatAFunctionOfTheSourceAccepts` are expected to fail.
 
 **Cost.** A valid value is refused if only the source can check it; `ALTER ... TYPE` to the base type lifts that. If any imported domain lacks a
 constraint, each write takes one more local lookup; not measured. A schema from an older cache lacks the new constraints until its source is reached.

@@ -1,10 +1,13 @@
 package io.crosswind.server.session;
 
+import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SqlText;
+import io.crosswind.planner.schema.UserType;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.lexer.SqlLexer;
@@ -18,6 +21,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -26,6 +30,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -210,6 +215,7 @@ final class TableWriter {
         portal.prepared.getQuery().columns().stream().map(column -> column.type().name()).toList();
     var collector = new TableEditor.RowCollector();
     try (MemoryAccount memory = memoryAccounts.get()) {
+      checkLiterals(table, portal);
       if (!conflictClause.isBlank()) {
         String row = "SELECT " + String.join(", ", Collections.nCopies(types.size(), "NULL"));
         editor
@@ -234,6 +240,43 @@ final class TableWriter {
     } catch (QueryException failure) {
       throw new QueryException(failure.getError().withoutPosition(), failure);
     }
+  }
+
+  /** The query parses its literals and parameters without the constraints that a write checks. */
+  private void checkLiterals(TemporaryTable table, Portal portal) {
+    if (editor.get().evaluator().getCatalog().userTypes().stream()
+        .noneMatch(UserType::hasOmittedConstraint)) {
+      return;
+    }
+    listUserTypeLiterals(portal).stream()
+        .map(literal -> Command.of("SELECT $1::" + literal.type().name(), literal.text()))
+        .collect(Collectors.groupingBy(Command::getSql))
+        .values()
+        .forEach(casts ->
+            editor.get().changeRows(table.withRows(ConstantRows.EMPTY), Effect.ADDS_ROWS, casts));
+  }
+
+  private static List<Scalar.Constant> listUserTypeLiterals(Portal portal) {
+    AnalyzedQuery query = portal.prepared.getQuery();
+    List<Scalar.Constant> literals = new ArrayList<>();
+    Relations.containsScalar(
+        query.relation(),
+        node -> {
+          if (node instanceof Scalar.Constant constant && constant.text() != null) {
+            literals.add(constant);
+          }
+          return false;
+        });
+    int parameterCount = query.listClientParameterTypeOids().size();
+    for (int index = 0; index < parameterCount; index++) {
+      literals.add(
+          new Scalar.Constant(
+              portal.parameterValues.get(index), query.parameterTypes().get(index)));
+    }
+    return literals.stream()
+        .filter(literal -> Types.isUserDefined(literal.type()))
+        .distinct()
+        .toList();
   }
 
   private boolean readsSourceClock(AnalyzedQuery query) {

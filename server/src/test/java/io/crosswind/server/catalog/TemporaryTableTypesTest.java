@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Types;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -299,17 +300,33 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a query parses literals without the omitted constraints",
-      withExceptions = AssertionError.class)
-  void insertSelectChecksTheElementsOfAnArrayLiteral() throws SQLException {
+  void insertSelectChecksLiteralsAndParameters() throws SQLException {
     server.executeScript("a", "CREATE DOMAIN bay AS int NOT NULL; CREATE TABLE yards (bays bay[])");
     node.awaitTable("a.yards");
     try (Connection connection = node.connect("");
         var statement = connection.createStatement()) {
       statement.execute("CREATE TEMP TABLE copy AS TABLE a.yards");
       assertSqlState(statement, "INSERT INTO copy SELECT '{NULL}'::bay[]", "23502");
+      assertSqlState(statement, "CREATE TEMP TABLE other AS SELECT '{NULL}'::bay[]", "23502");
+      try (var insert =
+          connection.prepareStatement("INSERT INTO copy SELECT ?::bay[] UNION ALL TABLE copy")) {
+        insert.setObject(1, "{1}", Types.OTHER);
+        assertThat(insert.executeUpdate()).isOne();
+        insert.setObject(1, "{NULL}", Types.OTHER);
+        assertThatThrownBy(insert::executeUpdate).hasFieldOrPropertyWithValue("SQLState", "23502");
+      }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a query parses literals without the omitted constraints",
+      withExceptions = AssertionError.class)
+  void queryChecksTheElementsOfAnArrayLiteral() {
+    server.executeScript(
+        "a", "CREATE DOMAIN pier AS int NOT NULL; CREATE TABLE harbors (piers pier[])");
+    node.awaitTable("a.harbors");
+    assertThat(node.query("SELECT '{NULL}'::pier[]")).matches("(23502|0A000) .*");
   }
 
   @Test
