@@ -268,6 +268,20 @@ class TemporaryTableTypesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the literal 'now' has the time of the write",
+      withExceptions = AssertionError.class)
+  void conflictActionHasTheTimeOfItsQuery() throws SQLException {
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE TEMP TABLE log (id int UNIQUE, at timestamptz CHECK (at > now())); INSERT INTO log VALUES (1)");
+      assertSqlState(
+          statement, "INSERT INTO log SELECT 1 ON CONFLICT (id) DO UPDATE SET at = 'now'", "23514");
+    }
+  }
+
+  @Test
   void insertSelectChecksOmittedColumnsAndConflictActionsButNotCopiedValues() throws SQLException {
     server.executeScript(
         "a",
