@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.RemovalNotification;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.AtomicLongMap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -53,6 +54,7 @@ final class ResultReplicator {
   private final ResultDirectory directory;
   private final Exchange exchange;
   private final Membership membership;
+  private final AtomicLongMap<String> pendingByteCounts = AtomicLongMap.create();
   private final Cache<Path, Transfer> transfers =
       CacheBuilder.newBuilder()
           .expireAfterAccess(ABANDONED_TRANSFER_TIMEOUT)
@@ -97,7 +99,7 @@ final class ResultReplicator {
     Multiset<String> failedNodes = HashMultiset.create();
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       for (String node : listTargets()) {
-        var upload = new ResultUpload(exchange, node, name, file);
+        var upload = new ResultUpload(exchange, node, name, file, pendingByteCounts);
         try {
           return Optional.of(upload.finish(age));
         } catch (QueryException failure) {
@@ -125,7 +127,7 @@ final class ResultReplicator {
   Optional<ResultUpload> startUpload(String name, FileChannel file) {
     return listTargets().stream()
         .findFirst()
-        .map(node -> new ResultUpload(exchange, node, name, file));
+        .map(node -> new ResultUpload(exchange, node, name, file, pendingByteCounts));
   }
 
   void removeAbandonedTransfers() {

@@ -1,5 +1,6 @@
 package io.crosswind.server.results;
 
+import com.google.common.util.concurrent.AtomicLongMap;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -20,6 +21,7 @@ final class ResultUpload {
   private static final int CHUNK_BYTE_COUNT = 512 << 10;
   private static final int MAX_IN_FLIGHT_CHUNK_COUNT = 8;
   private static final Duration BASE_TIMEOUT = Duration.ofSeconds(3);
+  private static final long MAX_TRANSFER_SECONDS = 120;
   static final long MIN_BYTES_PER_SECOND = 50_000;
 
   /** Chunks arrive in any order, and the one that completes the file publishes it. */
@@ -38,11 +40,19 @@ final class ResultUpload {
   private final String node;
   private final String name;
   private final FileChannel file;
+  private final AtomicLongMap<String> pendingByteCounts;
   private final long transferId = ThreadLocalRandom.current().nextLong();
   private final Deque<CompletableFuture<Boolean>> inFlight = new ArrayDeque<>();
   private long sentByteCount;
 
-  ResultUpload(Exchange exchange, String node, String name, FileChannel file) {
+  /** All uploads share {@code pendingByteCounts}, the bytes of unanswered chunks by node. */
+  ResultUpload(
+      Exchange exchange,
+      String node,
+      String name,
+      FileChannel file,
+      AtomicLongMap<String> pendingByteCounts) {
+    this.pendingByteCounts = pendingByteCounts;
     this.exchange = exchange;
     this.node = node;
     this.name = name;
@@ -97,13 +107,20 @@ final class ResultUpload {
     if (inFlight.size() == MAX_IN_FLIGHT_CHUNK_COUNT) {
       new CancellationToken().await(inFlight.remove());
     }
+    // The link's queue is FIFO, so this chunk also waits for those of other uploads.
+    long queuedByteCount =
+        Math.max(
+            pendingByteCounts.get(node) + byteCount,
+            Math.min(file.size(), (long) CHUNK_BYTE_COUNT * MAX_IN_FLIGHT_CHUNK_COUNT));
     Duration timeout =
         BASE_TIMEOUT.plusSeconds(
-            Math.min(file.size(), (long) CHUNK_BYTE_COUNT * MAX_IN_FLIGHT_CHUNK_COUNT)
-                / MIN_BYTES_PER_SECOND);
+            Math.min(queuedByteCount / MIN_BYTES_PER_SECOND, MAX_TRANSFER_SECONDS));
     byte[] bytes = ResultFile.readBytes(file, sentByteCount, byteCount);
     var chunk = new Chunk(name, transferId, sentByteCount, bytes, fileByteCount, age.toMillis());
-    inFlight.add(exchange.call(node, chunk, Boolean.class, timeout));
+    CompletableFuture<Boolean> response = exchange.call(node, chunk, Boolean.class, timeout);
+    pendingByteCounts.addAndGet(node, byteCount);
+    var _ = response.whenComplete((_, _) -> pendingByteCounts.addAndGet(node, -byteCount));
+    inFlight.add(response);
     sentByteCount += byteCount;
   }
 }
