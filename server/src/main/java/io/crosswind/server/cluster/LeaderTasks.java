@@ -5,6 +5,8 @@ import io.crosswind.server.cluster.raft.RaftVoter;
 import io.crosswind.server.config.NodeConfig;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -88,7 +90,11 @@ final class LeaderTasks {
     }
     Set<String> voters = new TreeSet<>(activeVoters);
     if (activeVoters.containsAll(configured)) {
-      voters.remove(Sets.difference(activeVoters, configured).iterator().next());
+      // Removing a live voter before a dead one could leave no live majority.
+      voters.remove(
+          Collections.min(
+              Sets.difference(activeVoters, configured),
+              Comparator.comparing(membership::isAlive)));
     } else {
       Sets.difference(configured, activeVoters).stream()
           .filter(membership::isAlive)

@@ -657,6 +657,29 @@ class LogRecoveryTest {
     assertSaved("acknowledged", "n0", "n1");
   }
 
+  @Test
+  void removesALiveAndADeadVoterInOneEdit() throws IOException {
+    cluster =
+        new TestCluster(
+            directory, TestConfigs.createConfig(directory, 3, ", voter: true", "sources: []"));
+    saveOnAllVoters("acknowledged");
+    stopNodes("n2");
+    Path file = directory.resolve("crosswind.yaml");
+    cluster.updateConfig(
+        ConfigLoader.loadConfig(
+            Files.writeString(
+                file, Files.readString(file).replaceAll("(n[12].*)true", "$1false"))));
+
+    waitUntil(() ->
+        getMembership("n0")
+            .findStatus("n0")
+            .orElseThrow()
+            .role()
+            .activeVoters()
+            .equals(Set.of("n0")));
+    assertSaved("acknowledged", "n0", "n1");
+  }
+
   private void saveView(String node, String name, long transactionId) {
     cluster
         .getNode(node)
