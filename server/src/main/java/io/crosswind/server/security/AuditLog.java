@@ -10,6 +10,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.config.ConfigException;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,7 @@ final class AuditLog {
   private final Cache<String, Long> quotaRefillNanos =
       CacheBuilder.newBuilder().maximumSize(MAX_QUOTA_COUNT).build();
   private volatile boolean hasWriteFailed;
+  private boolean needsLineBreak;
 
   AuditLog(Path file) {
     this(file, MAX_FILE_BYTE_COUNT);
@@ -54,6 +56,7 @@ final class AuditLog {
   AuditLog(Path file, long maxFileByteCount) {
     this.file = file;
     this.maxFileByteCount = maxFileByteCount;
+    needsLineBreak = hasPartialLastLine(file);
     try {
       appendBytes(new byte[0]);
     } catch (IOException failure) {
@@ -107,6 +110,10 @@ final class AuditLog {
   private synchronized void appendLine(String quotaKey, byte[] line) {
     consumeQuota(quotaKey, line.length);
     try {
+      if (needsLineBreak) {
+        appendBytes(new byte[] {'\n'});
+        needsLineBreak = false;
+      }
       if (file.toFile().length() >= maxFileByteCount) {
         rotateFiles();
       }
@@ -123,6 +130,19 @@ final class AuditLog {
               "this node cannot write its audit log",
               RETRY_AFTER_MILLIS),
           failure);
+    }
+  }
+
+  /** Returns whether a crash has truncated the last record; false if {@code file} is unreadable. */
+  private static boolean hasPartialLastLine(Path file) {
+    if (file.toFile().length() == 0) {
+      return false;
+    }
+    try (var input = new RandomAccessFile(file.toFile(), "r")) {
+      input.seek(input.length() - 1);
+      return input.read() != '\n';
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -32,6 +32,18 @@ class AuditLogTest {
   }
 
   @Test
+  void startsANewLineAfterAPartialRecord(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("audit.log"), "{\"vers");
+    for (int startCount = 0; startCount < 2; startCount++) {
+      var log = new AuditLog(file);
+      recordQuery(log, "ana", "SELECT 1");
+      recordQuery(log, "ana", "SELECT 2");
+    }
+
+    assertThat(Files.readAllLines(file)).hasSize(5).startsWith("{\"vers");
+  }
+
+  @Test
   void deletesOnlyFilesThatAreOlderThanADay(@TempDir Path directory) throws IOException {
     var log = new AuditLog(directory.resolve("audit.log"), 1);
     for (int index = 0; index <= 20; index++) {
