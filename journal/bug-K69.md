@@ -34,3 +34,7 @@ Later runs had four cores, the first two rows shared with other work. CI's optio
 **Open.** The stalls are violations, and the limit was not raised for them. Each query spanned two or three outages of the quorum with only seconds between them. The four that were traced succeeded at their coordinators. Queries that used to fail in such an outage now wait, so they can reach the limit.
 
 `QuorumLossTest.queryFinishesBetweenRepeatedOutagesOfTheQuorum` leaves 2 s between outages of 30 s, and is marked as intermittent. In its first run the query missed one gap and finished in the second.
+
+Seed 13 was traced again, with 14 stalls. One query was confined to a replica (bug-operations-lead-excluded-primary.md); with that fix, 13 stalls remained. Most were accepted seconds before all nodes were killed. In their 90 s, the restarted nodes had a leader for 3.6 s, of which cold processes spent 3 s before they resumed a query. Seed 11 also stalled again, before that fix.
+
+**Lead, not reproduced.** In one run of an independent test, a node answered no submission for about 20 s after its restart. It was not examined.

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.platform.commons.support.ReflectionSupport.invokeMethod;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.reflect.Reflection;
 import io.crosswind.planner.error.QueryError;
@@ -659,9 +663,6 @@ class CatalogServiceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an earlier version's cache has the multirange as another kind of type",
-      withExceptions = AssertionError.class)
   void mergesAMultirangeWithTheOldCacheOfASourceThatIsDown() throws Exception {
     for (String source : List.of("a", "b")) {
       server.executeScript(
@@ -673,7 +674,15 @@ class CatalogServiceTest {
     for (String node : List.of("n0", "n1")) {
       try (var cacheFiles = Files.newDirectoryStream(directory.resolve(node), "b.v*.json")) {
         for (Path file : cacheFiles) {
-          Files.writeString(file, Files.readString(file).replace("MULTIRANGE", "OPAQUE"));
+          JsonNode cache = new ObjectMapper().readTree(file.toFile());
+          var types = (ArrayNode) cache.at("/schema/types");
+          types.removeIf(type -> type.path("kind").asText().equals("RANGE"));
+          for (JsonNode type : types) {
+            if (type.path("kind").asText().equals("MULTIRANGE")) {
+              ((ObjectNode) type).put("kind", "OPAQUE").putArray("members");
+            }
+          }
+          Files.writeString(file, cache.toString());
         }
       }
     }
