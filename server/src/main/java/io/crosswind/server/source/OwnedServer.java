@@ -22,7 +22,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,9 +47,9 @@ final class OwnedServer implements AutoCloseable {
   /** The round trips of two control connections with TLS and SCRAM. */
   private static final int CONNECT_ROUND_TRIP_COUNT = 20;
 
-  private final ServerConfig config;
+  private volatile ServerConfig config;
   private final long epoch;
-  private final Supplier<ServerSession> connector;
+  private final Function<ServerConfig, ServerSession> connector;
   private final LoginStallDetector stallDetector;
   private final LagTracker lagTracker;
   private final DoubleSupplier maxLagSeconds;
@@ -82,7 +81,7 @@ final class OwnedServer implements AutoCloseable {
   OwnedServer(
       ServerConfig config,
       long epoch,
-      Supplier<ServerSession> connector,
+      Function<ServerConfig, ServerSession> connector,
       LoginStallDetector stallDetector,
       LagTracker lagTracker,
       DoubleSupplier maxLagSeconds) {
@@ -104,6 +103,31 @@ final class OwnedServer implements AutoCloseable {
 
   ServerConfig getConfig() {
     return config;
+  }
+
+  /**
+   * Returns false if {@code newConfig} needs a new session, so that this object must be replaced.
+   */
+  boolean tryApplyConfig(ServerConfig newConfig) {
+    ServerConfig oldConfig = config;
+    int maxConnections = Math.max(oldConfig.maxConnections(), newConfig.maxConnections());
+    if (!newConfig.equals(
+        new ServerConfig(
+            oldConfig.name(),
+            oldConfig.source(),
+            oldConfig.region(),
+            oldConfig.isReplica(),
+            oldConfig.url(),
+            oldConfig.passwordEnv(),
+            oldConfig.passwordFile(),
+            maxConnections))) {
+      return false;
+    }
+    config = newConfig;
+    return maxConnections == oldConfig.maxConnections()
+        || findSession()
+            .filter(opened -> opened.tryRaiseMaxConnections(maxConnections))
+            .isPresent();
   }
 
   long getEpoch() {
@@ -309,7 +333,7 @@ final class OwnedServer implements AutoCloseable {
       isAttemptRequested = false;
       wasAttemptRejected = false;
       CompletableFuture<ServerSession> attempt = nextAttempt.getAndSet(new CompletableFuture<>());
-      try (ServerSession opened = connector.get();
+      try (ServerSession opened = connector.apply(config);
           var _ = shutdown.onCancel(opened::close)) {
         LOGGER.info("connected to server {} at epoch {}", config.name(), epoch);
         delay = MIN_RECONNECT_DELAY;

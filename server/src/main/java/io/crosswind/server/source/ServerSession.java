@@ -118,6 +118,9 @@ public interface ServerSession extends AutoCloseable {
   /** Returns how many connections are available to statements. */
   int getConnectionLimit();
 
+  /** Returns false if only a new session can make use of the higher {@code maxConnections}. */
+  boolean tryRaiseMaxConnections(int maxConnections);
+
   /** Returns 1, or a fraction if the statement can share a connection with others. */
   double getConnectionShare(SourceStatement statement);
 

@@ -266,7 +266,7 @@ public final class SourceGateway implements AutoCloseable {
         if (current == null
             || !localNodeKey.equals(previousNodeKey)
             || current.getEpoch() != epoch
-            || !current.getConfig().equals(server)) {
+            || !current.tryApplyConfig(server)) {
           replaceServer(server, epoch);
         }
       }
@@ -284,9 +284,9 @@ public final class SourceGateway implements AutoCloseable {
         new OwnedServer(
             server,
             epoch,
-            () ->
+            currentServer ->
                 driver.openSession(
-                    server,
+                    currentServer,
                     config.security(),
                     new SourceDriver.Ownership(nodeKey, Set.copyOf(nodeKeys), epoch),
                     spoolFactory),

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway's connections under unusual settings of the server, the database and the role. */
 class SourceConnectionTest {
@@ -109,6 +110,41 @@ class SourceConnectionTest {
           assertThat(queryValue(lease, "TABLE public.t")).isEqualTo("1");
         }
       }
+    }
+  }
+
+  @Test
+  void snapshotSurvivesAHigherMaxConnections() throws IOException {
+    try (var node = new TestGateway(TestGateway.createConfig(directory, server.getPort(), 5), 1);
+        SnapshotLease lease = node.openSnapshot()) {
+      assertThat(queryValue(lease, "TABLE public.t")).isEqualTo("1");
+      Path file = directory.resolve("crosswind.yaml");
+      Files.writeString(
+          file, Files.readString(file).replace("max_connections: 5", "max_connections: 20"));
+
+      node.gateway.updateConfig(ConfigLoader.loadConfig(file));
+
+      assertThat(queryValue(lease, "TABLE public.t")).isEqualTo("1");
+      waitUntil(() -> server.queryLong(SESSION_COUNT_SQL) > 5);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the gateway closes the old role's connections at once",
+      withExceptions = AssertionError.class)
+  void runningStatementSurvivesAChangeOfRole() throws IOException {
+    server.executeScript("postgres", "CREATE ROLE second_reader LOGIN IN ROLE readers");
+    try (var node = new TestGateway(TestGateway.createConfig(directory, server.getPort(), 20), 1);
+        SnapshotLease lease = node.openSnapshot()) {
+      var value = startTask(() -> queryValue(lease, "SELECT a FROM public.t, pg_sleep(5)"));
+      waitUntil(() -> server.queryLong(SLEEP_COUNT_SQL) == 1);
+      Path file = directory.resolve("crosswind.yaml");
+      Files.writeString(file, Files.readString(file).replace("//reader@", "//second_reader@"));
+
+      node.gateway.updateConfig(ConfigLoader.loadConfig(file));
+
+      assertThat(value).succeedsWithin(Duration.ofSeconds(30)).isEqualTo("1");
     }
   }
 

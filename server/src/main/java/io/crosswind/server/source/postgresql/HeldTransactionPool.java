@@ -26,7 +26,7 @@ final class HeldTransactionPool {
   private static final Duration ACQUISITION_TIMEOUT = Duration.ofSeconds(30);
 
   private final PostgresSession session;
-  private final int maxWorkerCount;
+  private int maxWorkerCount;
   private int regularCount;
   private int maxCount;
 
@@ -64,6 +64,10 @@ final class HeldTransactionPool {
         releaseTransaction(transaction);
       }
     }
+  }
+
+  synchronized void setMaxWorkerCount(int workerCount) {
+    maxWorkerCount = workerCount;
   }
 
   /** Returns a new transaction, unless too many are held. */

@@ -299,6 +299,18 @@ final class PostgresSession implements ServerSession {
   }
 
   @Override
+  public boolean tryRaiseMaxConnections(int maxConnections) {
+    if (controls.size() == 1 && maxConnections >= MIN_CONNECTIONS_WITH_ROTATION) {
+      return false;
+    }
+    int workerCount =
+        maxConnections - controls.size() - (maxConnections >= MIN_CONNECTIONS_WITH_SPARES ? 1 : 0);
+    heldTransactions.setMaxWorkerCount(workerCount);
+    workers.raiseMaxSize(workerCount);
+    return true;
+  }
+
+  @Override
   public int getConnectionLimit() {
     return workers.getMaxSize();
   }

@@ -28,7 +28,7 @@ final class WorkerPool {
 
   private final Supplier<PostgresConnection> connector;
   private final IntConsumer backendExitWaiter;
-  private final int maxSize;
+  private volatile int maxSize;
   private final CancellationToken sessionToken;
   private final Set<Worker> workers = new HashSet<>();
 
@@ -68,6 +68,11 @@ final class WorkerPool {
   /** Returns whether a worker could be taken and still leave the spares idle. */
   synchronized boolean hasSpareWorker() {
     return idleWorkers.size() > SPARE_COUNT;
+  }
+
+  synchronized void raiseMaxSize(int newMaxSize) {
+    maxSize = Math.max(maxSize, newMaxSize);
+    growPool(0);
   }
 
   int getMaxSize() {
