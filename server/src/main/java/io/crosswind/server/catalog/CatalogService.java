@@ -108,7 +108,8 @@ public final class CatalogService implements AutoCloseable {
       long knownVersion,
       boolean isRefresh,
       TableBindings bindings,
-      List<PartitionDeclaration> declarations) {}
+      List<PartitionDeclaration> declarations,
+      long knownImportNumber) {}
 
   /** {@code state} is null if the caller has it already, or if there is none yet. */
   public record StateResponse(@Nullable SourceState state) {}
@@ -418,6 +419,7 @@ public final class CatalogService implements AutoCloseable {
                 name,
                 gateway,
                 () -> config,
+                () -> membership.getGatewayEpoch(name),
                 () -> callReplicas(name, ImportRequest::new, SourceSchema.class),
                 (declaration, table) ->
                     callReplicas(
@@ -482,7 +484,7 @@ public final class CatalogService implements AutoCloseable {
     listPeers().forEach(node -> announceVersions(node, Set.of(source)));
   }
 
-  /** A gateway that has never reached a source does not erase what this node knows of it. */
+  /** A gateway with no import of a source, or an older one, does not erase what this node knows. */
   private void storeState(String reportingNode, String source, SourceState state) {
     reportingNodes.put(source, reportingNode);
     SourceState merged =
@@ -490,15 +492,17 @@ public final class CatalogService implements AutoCloseable {
             source,
             state,
             (known, _) ->
-                state.schema() != null
+                state.schema() != null && state.importNumber() >= known.importNumber()
                     ? state
                     : new SourceState(
-                        state.version(),
+                        // A differing version repeats the request until the gateway has caught up.
+                        state.schema() == null ? state.version() : known.version(),
                         known.schema(),
                         known.bindings().mergeBindings(state.bindings()),
                         known.checks(),
                         state.error(),
-                        known.samples()));
+                        known.samples(),
+                        known.importNumber()));
     isStale.set(true);
     sleeper.wakeUp();
     if (merged.schema() != null) {
@@ -550,7 +554,8 @@ public final class CatalogService implements AutoCloseable {
                 .keySet()
                 .stream()
                 .filter(declaration -> state.findCheck(declaration).isEmpty())
-                .toList());
+                .toList(),
+        state == null ? 0 : state.importNumber());
   }
 
   private List<String> listPeers() {
@@ -648,6 +653,7 @@ public final class CatalogService implements AutoCloseable {
     SourceWatcher watcher = watchers.get(request.source());
     if (watcher != null) {
       watcher.mergeBindings(request.bindings());
+      watcher.recoverNewerState(request.knownImportNumber(), () -> collectStates(request.source()));
       watcher.addDeclarations(request.declarations());
       if (request.isRefresh()) {
         watcher.refreshSchema();

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param version a random number that changes with the other components
  * @param schema the last successful import, or null if there has been none
  * @param samples the statistics that {@link #applySamples} puts in place of the source's own
+ * @param importNumber orders the imports of all gateways; 0 for a state from an older file
  * @param error why the source cannot be read now, or null if it can
  */
 public record SourceState(
@@ -29,7 +30,8 @@ public record SourceState(
     TableBindings bindings,
     List<PartitionCheck> checks,
     @Nullable QueryError error,
-    List<SampledStatistics> samples) {
+    List<SampledStatistics> samples,
+    long importNumber) {
 
   /** A stored state may lack {@code samples}. */
   public SourceState {
@@ -43,7 +45,11 @@ public record SourceState(
       @Nullable QueryError error,
       List<SampledStatistics> samples) {
     return new SourceState(
-        ThreadLocalRandom.current().nextLong(), schema, bindings, checks, error, samples);
+        ThreadLocalRandom.current().nextLong(), schema, bindings, checks, error, samples, 0);
+  }
+
+  SourceState withImportNumber(long newImportNumber) {
+    return new SourceState(version, schema, bindings, checks, error, samples, newImportNumber);
   }
 
   /** Returns the state whose schema has the sampled statistics. */
@@ -60,7 +66,8 @@ public record SourceState(
                     .map(sample -> sample.applyTo(table))
                     .orElse(table))
             .toList();
-    return new SourceState(version, schema.withTables(tables), bindings, checks, error, List.of());
+    return new SourceState(
+        version, schema.withTables(tables), bindings, checks, error, List.of(), importNumber);
   }
 
   /** See {@link MappedOperators}. */
@@ -73,7 +80,8 @@ public record SourceState(
             bindings,
             checks,
             error,
-            samples);
+            samples,
+            importNumber);
   }
 
   /** Returns what the source has said about the current definition of the declared table. */

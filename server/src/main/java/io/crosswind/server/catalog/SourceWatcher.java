@@ -30,6 +30,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -49,11 +50,13 @@ final class SourceWatcher implements AutoCloseable {
   private static final double STATISTICS_IMPORTS_PER_SECOND = 1.0 / 30;
   private static final double MAX_STATISTICS_IMPORT_BURST = 4;
   private static final int MIN_REPORTED_FAILURE_COUNT = 4;
+  private static final long IMPORTS_PER_EPOCH = 1 << 24;
   static final double IMPORT_IDLE_SECONDS = 0.01;
 
   private final String source;
   private final SourceGateway gateway;
   private final Supplier<ClusterConfig> config;
+  private final LongSupplier gatewayEpoch;
   private final Supplier<Optional<SourceSchema>> replicaImporter;
   private final BiFunction<PartitionDeclaration, SourceTable, Optional<PartitionCheck>>
       replicaChecker;
@@ -74,6 +77,8 @@ final class SourceWatcher implements AutoCloseable {
   private SchemaReader.@Nullable SchemaDigest digest;
   private final TokenBucket statisticsImports = new TokenBucket(MAX_STATISTICS_IMPORT_BURST);
   private long pollNanos = System.nanoTime();
+  private boolean hasImported;
+  private volatile long importNumber;
 
   /** The database that {@link #schema} was imported from; null for a recovered schema. */
   private volatile @Nullable String schemaAddress;
@@ -91,12 +96,14 @@ final class SourceWatcher implements AutoCloseable {
       String source,
       SourceGateway gateway,
       Supplier<ClusterConfig> config,
+      LongSupplier gatewayEpoch,
       Supplier<Optional<SourceSchema>> replicaImporter,
       BiFunction<PartitionDeclaration, SourceTable, Optional<PartitionCheck>> replicaChecker,
       Consumer<SourceState> publisher) {
     this.source = source;
     this.gateway = gateway;
     this.config = config;
+    this.gatewayEpoch = gatewayEpoch;
     this.replicaImporter = replicaImporter;
     this.replicaChecker = replicaChecker;
     this.publisher = publisher;
@@ -135,6 +142,23 @@ final class SourceWatcher implements AutoCloseable {
     }
   }
 
+  /**
+   * Recovers {@code earlierStates} again if a node that was down at the start has a later import.
+   */
+  void recoverNewerState(long peerImportNumber, Supplier<List<SourceState>> earlierStates) {
+    if (recovery.getCount() == 0 && peerImportNumber > importNumber) {
+      List<SourceState> states = earlierStates.get();
+      synchronized (importLock) {
+        states.reversed().forEach(this::recoverState);
+        if (schema != null) {
+          // Epochs restart with a new query log, so an earlier import can have a higher number.
+          updateSchema(false);
+          publishState();
+        }
+      }
+    }
+  }
+
   /** Also checks {@code declarations}, which are from a node with another configuration file. */
   void addDeclarations(List<PartitionDeclaration> declarations) {
     declarations.forEach(declaration -> peerDeclarations.put(declaration, true));
@@ -150,7 +174,8 @@ final class SourceWatcher implements AutoCloseable {
     bindings = bindings.mergeBindings(other);
     if (published != null) {
       bindTables(published.schema());
-      publishState(published.schema(), published.checks(), published.error());
+      publishState(
+          published.schema(), published.checks(), published.error(), published.importNumber());
     }
   }
 
@@ -163,7 +188,11 @@ final class SourceWatcher implements AutoCloseable {
   private void recoverState(SourceState state) {
     mergeBindings(state.bindings());
     synchronized (importLock) {
-      if (state.schema() != null) {
+      if (state.schema() != null && state.importNumber() >= importNumber) {
+        hasImported = false;
+        digest = null;
+        schemaAddress = null;
+        importNumber = state.importNumber();
         schema = state.schema();
         checks = state.checks();
         setSamples(state.samples());
@@ -211,7 +240,7 @@ final class SourceWatcher implements AutoCloseable {
           || (!digest.equals(current) && tryAcquireStatisticsImport())) {
         imported = importSchema(gateway, source, config.get(), shutdown);
         imported = schema == null ? imported : imported.restoreLockedViews(schema);
-        schema = imported;
+        recordImport(imported);
         digest = current;
         schemaAddress = Objects.equals(address, findAddress()) ? address : null;
       }
@@ -224,12 +253,20 @@ final class SourceWatcher implements AutoCloseable {
       error = QueryError.fromThrowable(failure);
       digest = null;
       if (triesReplicas) {
-        replicaImporter.get().ifPresent(imported -> schema = imported);
+        replicaImporter.get().ifPresent(this::recordImport);
       }
       if (schema != null && !shutdown.isCancelled()) {
         checkDeclarations(schema);
       }
     }
+  }
+
+  private void recordImport(SourceSchema imported) {
+    if (!hasImported || !imported.equals(schema)) {
+      importNumber = Math.max(importNumber + 1, gatewayEpoch.getAsLong() * IMPORTS_PER_EPOCH);
+    }
+    hasImported = true;
+    schema = imported;
   }
 
   private @Nullable String findAddress() {
@@ -276,7 +313,8 @@ final class SourceWatcher implements AutoCloseable {
   private synchronized void setSamples(List<SampledStatistics> newSamples) {
     samples = newSamples;
     if (published != null) {
-      publishState(published.schema(), published.checks(), published.error());
+      publishState(
+          published.schema(), published.checks(), published.error(), published.importNumber());
     }
   }
 
@@ -357,20 +395,29 @@ final class SourceWatcher implements AutoCloseable {
 
   private void publishState() {
     bindTables(schema);
-    publishState(schema, checks, error);
+    publishState(schema, checks, error, importNumber);
   }
 
   private synchronized void publishState(
       @Nullable SourceSchema newSchema,
       List<PartitionCheck> newChecks,
-      @Nullable QueryError newError) {
+      @Nullable QueryError newError,
+      long newImportNumber) {
     boolean isUnchanged =
         published != null
             && published.equals(
                 new SourceState(
-                    published.version(), newSchema, bindings, newChecks, newError, samples));
+                    published.version(),
+                    newSchema,
+                    bindings,
+                    newChecks,
+                    newError,
+                    samples,
+                    newImportNumber));
     if (!isUnchanged && !shutdown.isCancelled()) {
-      published = SourceState.create(newSchema, bindings, newChecks, newError, samples);
+      published =
+          SourceState.create(newSchema, bindings, newChecks, newError, samples)
+              .withImportNumber(newImportNumber);
       publisher.accept(published);
     }
   }

@@ -1,0 +1,114 @@
+package io.crosswind.server.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.batch.SpoolFactory;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.TestConfigs;
+import io.crosswind.server.exchange.TcpExchange;
+import io.crosswind.server.postgres.TestPostgres;
+import io.crosswind.server.source.FakeMembership;
+import io.crosswind.server.source.SourceGateway;
+import io.crosswind.server.source.postgresql.PostgresDriver;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node n0 becomes the gateway again, with a cached schema that is older than that of n1. */
+class ReturningGatewayTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  @TempDir Path directory;
+  private final List<AutoCloseable> resources = new ArrayList<>();
+
+  @AfterEach
+  void stopNodes() throws Exception {
+    for (AutoCloseable resource : resources.reversed()) {
+      resource.close();
+    }
+    resources.clear();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheLatestImportWhileTheSourceIsDown(boolean isPeerLate, @TempDir Path serverDirectory)
+      throws Exception {
+    try (var server = new TestPostgres(serverDirectory)) {
+      server.executeScript("postgres", "CREATE DATABASE a");
+      server.executeScript("a", "CREATE TABLE original (id int)");
+      awaitTable(startNode(createConfig(server, "a"), "n0", "n0", 2), "original");
+      stopNodes();
+      server.executeScript("a", "CREATE TABLE added (id int)");
+      awaitTable(startNode(createConfig(server, "a"), "n1", "n1", 3), "added");
+      stopNodes();
+
+      ClusterConfig config = createConfig(server, "missing");
+      List<CatalogService> services = new ArrayList<>();
+      for (String node : isPeerLate ? List.of("n0", "n1") : List.of("n1", "n0")) {
+        services.add(startNode(config, node, "n0", 4));
+        if (node.equals("n0")) {
+          awaitSourceError(services.getLast());
+        }
+      }
+      services.forEach(ReturningGatewayTest::awaitSourceError);
+      services.forEach(service -> awaitTable(service, "added"));
+
+      // The epochs of a new query log are lower, but its imports are later.
+      stopNodes();
+      server.executeScript("a", "CREATE TABLE latest (id int)");
+      config = createConfig(server, "a");
+      CatalogService peer = startNode(config, "n1", "n0", 1);
+      startNode(config, "n0", "n0", 1);
+      awaitTable(peer, "latest");
+    }
+  }
+
+  private static void awaitSourceError(CatalogService service) {
+    await().atMost(TIMEOUT).until(() -> service.findSourceError("a").isPresent());
+  }
+
+  private static void awaitTable(CatalogService service, String name) {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> assertThat(service.getCatalog().tables()).containsKey(new TableName("a", name)));
+    // A refresh also waits until the running import has been saved.
+    service.refreshSource("a");
+  }
+
+  private ClusterConfig createConfig(TestPostgres server, String database) throws IOException {
+    return TestConfigs.createConfig(
+        directory,
+        2,
+        "sources: [{name: a, region: r0, url: 'postgresql://reader@127.0.0.1:%d/%s'}]\n"
+            .formatted(server.getPort(), database));
+  }
+
+  private CatalogService startNode(
+      ClusterConfig config, String node, String gatewayNode, long epoch) {
+    var membership = new FakeMembership(config, node, gatewayNode, epoch);
+    var exchange = new TcpExchange(config, node);
+    var gateway =
+        new SourceGateway(
+            config,
+            membership,
+            exchange,
+            new PostgresDriver(_ -> null),
+            new SpoolFactory(directory.resolve(node + "-spill"), 1 << 20, 1 << 20),
+            directory.resolve(node + "-lag-proofs.json"));
+    var service =
+        new CatalogService(config, membership, exchange, gateway, directory.resolve(node));
+    resources.addAll(List.of(exchange, gateway, service));
+    exchange.start();
+    service.start();
+    return service;
+  }
+}
