@@ -17,4 +17,8 @@ been released", and logged nothing for 16 s more while other queries finished.
 **Attempts.** On the same schema, 200 executions with these settings on 8 connections took at most 5.1 s, and 900 with other plan seeds on 10 connections at most 4.1 s.
 Three more runs of the seed's first 40 queries on new nodes had no timeout.
 
-**Test.** None, since it has not been reproduced.
+A reading of the coordinator's and the worker's switch, retry and cancellation paths found no lost wake-up. Seeds 9100 to 9110 had no timeout. Seed 9111
+(`--layout single_node --queries 700 --variant forced_switches`, at low priority on saturated cores) had three, each silent for 28 s after its sixth and last forced switch. They may be another effect:
+their inputs had thousands of rows, their first random plans were estimated at 46 to 360 s, and none was retried. Their stages were not captured. That seed is the next thing to inspect.
+
+**Test.** None, since it has not been reproduced on demand.

@@ -98,3 +98,20 @@ Four more runs tried to repeat the timeout, and none did:
 In that difference the reference is wrong. For `(SELECT x AS c0, 0 AS c1, x AS c3 FROM t) a GROUP BY GROUPING SETS (c1, c3, c0, ())`, PostgreSQL 15.18 returns
 `trim_scale(c3)` and `trim_scale(c0)` in the same row. On a table of one row, 15.18 with `OFFSET 0` and 18.6 return NULL for one of them, as Crosswind did. A plan that
 sends the whole query to a version 15 source may return that answer too; this was not tried. The generator still produces such queries.
+
+## New seeds on d4ae4070
+The target was again no difference in 20,000 executions. **It was missed by one error.** None of 20,606 executions returned other rows. The command was the same, on four shared cores.
+
+| Seed | Generator | Versions | Layout | Queries | Compared | Executions | Differences |
+|---|---|---|---|---|---|---|---|
+| 9100 | general | same | single_node | 1,000 | 987 | 4,931 | 1 error |
+| 9101 | preconditions | mixed | single_node | 1,000 | 976 | 4,880 | 0 |
+| 9102 | special_values | mixed | single_node | 1,000 | 1,000 | 5,000 | 0 |
+| 9103 | general | mixed | regional | 400 | 395 | 1,975 | 0 |
+| 9104 | preconditions | same | regional | 400 | 387 | 1,935 | 0 |
+| 9105 | special_values | same | regional | 400 | 377 | 1,885 | 0 |
+
+The error was 21000, with `crosswind.disabled_rewrites = 'all'`, for `SELECT (SELECT ...) AS c FROM t15 ORDER BY key_int8 DESC, c LIMIT 2`. The reference has an index on `key_int8`, and
+probably sorted incrementally, which evaluates the subquery only for the first rows. Its plan was not inspected.
+
+Seeds 9106 to 9111 (general, single_node, 700 queries each, `--variant forced_switches`) added 4,153 executions with no other rows, and three timeouts: see bug-exactness-40.md.
