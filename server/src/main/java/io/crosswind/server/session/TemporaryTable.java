@@ -1,5 +1,6 @@
 package io.crosswind.server.session;
 
+import com.google.common.base.Equivalence;
 import com.google.common.collect.Sets;
 import io.crosswind.planner.schema.SqlText;
 import java.util.Collection;
@@ -42,6 +43,16 @@ record TemporaryTable(
 
   TemporaryTable withRows(ConstantRows newRows) {
     return new TemporaryTable(schema, onCommit, sequenceStatements, newRows);
+  }
+
+  /**
+   * Returns whether this version has the sequences of {@code previous}, at most advanced. DDL
+   * creates a new list of sequences, and RESTART IDENTITY changes their values but leaves no rows.
+   */
+  boolean continuesSequences(TemporaryTable previous) {
+    return !sequenceStatements.isEmpty()
+        && Equivalence.identity().equivalent(schema.sequences(), previous.schema.sequences())
+        && (rows.byteCount() > 0 || sequenceStatements.equals(previous.sequenceStatements));
   }
 
   long countBytes() {

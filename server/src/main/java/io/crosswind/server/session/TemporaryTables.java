@@ -1,6 +1,7 @@
 package io.crosswind.server.session;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Equivalence;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
@@ -29,6 +30,21 @@ record TemporaryTables(Map<String, TemporaryTable> tablesByName) {
     Map<String, TemporaryTable> tables = new HashMap<>(tablesByName);
     tables.compute(name, (_, _) -> table);
     return new TemporaryTables(tables);
+  }
+
+  /**
+   * Gives the sequence values of {@code next} to a version that shares those of {@code previous}.
+   */
+  TemporaryTables advanceSequences(TemporaryTable previous, TemporaryTable next) {
+    TemporaryTable table = tablesByName.get(next.name());
+    return table != null
+            && Equivalence.identity()
+                .equivalent(table.sequenceStatements(), previous.sequenceStatements())
+        ? withTable(
+            table.name(),
+            new TemporaryTable(
+                table.schema(), table.onCommit(), next.sequenceStatements(), table.rows()))
+        : this;
   }
 
   TemporaryTables applyCommitActions() {

@@ -1,5 +1,6 @@
 package io.crosswind.server.session;
 
+import com.google.common.base.Equivalence;
 import com.google.common.collect.Sets;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -30,7 +31,11 @@ final class Transaction {
       SessionParameters effective,
       SessionParameters pending,
       TemporaryTables tables,
-      PendingViews views) {}
+      PendingViews views) {
+    Values advanceSequences(TemporaryTable previous, TemporaryTable next) {
+      return new Values(effective, pending, tables.advanceSequences(previous, next), views);
+    }
+  }
 
   private record Savepoint(String name, Values values, long number, long byteCount) {}
 
@@ -100,7 +105,27 @@ final class Transaction {
 
   /** Throws SQLSTATE 53200 if the user has no memory for them. */
   void changeTables(TemporaryTables tables) {
+    TemporaryTables previousTables = values.tables();
     changeValues(new Values(values.effective(), values.pending(), tables, values.views()));
+    for (TemporaryTable next : tables.tablesByName().values()) {
+      TemporaryTable previous = previousTables.tablesByName().get(next.name());
+      if (previous != null
+          && !Equivalence.identity().equivalent(previous, next)
+          && next.continuesSequences(previous)) {
+        advanceSequences(previous, next);
+      }
+    }
+  }
+
+  /** A rollback does not restore the values of sequences. */
+  private void advanceSequences(TemporaryTable previous, TemporaryTable next) {
+    committed = committed.advanceSequences(previous, next);
+    savepoints.replaceAll(savepoint ->
+        new Savepoint(
+            savepoint.name(),
+            savepoint.values().advanceSequences(previous, next),
+            savepoint.number(),
+            savepoint.byteCount()));
   }
 
   PendingViews getViews() {

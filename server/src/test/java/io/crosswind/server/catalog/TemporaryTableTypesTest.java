@@ -282,6 +282,41 @@ class TemporaryTableTypesTest {
   }
 
   @Test
+  void rollbackDoesNotReuseIdentityValues() throws SQLException {
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE log (id int GENERATED ALWAYS AS IDENTITY)");
+      statement.execute("BEGIN; INSERT INTO log DEFAULT VALUES; ROLLBACK");
+      statement.execute("INSERT INTO log DEFAULT VALUES");
+      assertThat(TestCluster.queryRows(connection, "TABLE log")).containsExactly("2");
+
+      statement.execute(
+          """
+          BEGIN; SAVEPOINT first; INSERT INTO log DEFAULT VALUES; ROLLBACK TO first; INSERT INTO log DEFAULT VALUES;
+          TRUNCATE log RESTART IDENTITY; INSERT INTO log DEFAULT VALUES; ROLLBACK
+          """);
+      statement.execute("INSERT INTO log DEFAULT VALUES");
+      assertThat(TestCluster.queryRows(connection, "TABLE log ORDER BY id"))
+          .containsExactly("2", "5");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a failed write does not read its sequences",
+      withExceptions = AssertionError.class)
+  void failedInsertDoesNotReuseIdentityValues() throws SQLException {
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE TEMP TABLE log (code int NOT NULL, id int GENERATED ALWAYS AS IDENTITY)");
+      assertSqlState(statement, "INSERT INTO log VALUES (NULL)", "23502");
+      statement.execute("INSERT INTO log VALUES (0)");
+      assertThat(TestCluster.queryRows(connection, "TABLE log")).containsExactly("0|2");
+    }
+  }
+
+  @Test
   void insertSelectChecksOmittedColumnsAndConflictActionsButNotCopiedValues() throws SQLException {
     server.executeScript(
         "a",
