@@ -6,7 +6,7 @@
 
 **Cause.** A chunk's timeout counted only its own file, but the chunk waited behind those of other uploads. Each retry joined the queue's tail.
 
-**Fix.** The timeout counts all unanswered chunks for that node, up to 120 s.
+**Fix.** The timeout counts all unanswered chunks for that node, up to a limit (bug-history-81.md).
 
 **Test.** `ResultReplicatorTest`.
 

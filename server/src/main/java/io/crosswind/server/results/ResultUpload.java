@@ -20,8 +20,9 @@ final class ResultUpload {
 
   private static final int CHUNK_BYTE_COUNT = 512 << 10;
   private static final int MAX_IN_FLIGHT_CHUNK_COUNT = 8;
+  private static final long WINDOW_BYTE_COUNT = (long) CHUNK_BYTE_COUNT * MAX_IN_FLIGHT_CHUNK_COUNT;
   private static final Duration BASE_TIMEOUT = Duration.ofSeconds(3);
-  private static final long MAX_TRANSFER_SECONDS = 120;
+  private static final long MAX_TRANSFER_SECONDS = 300;
   static final long MIN_BYTES_PER_SECOND = 50_000;
 
   /** Chunks arrive in any order, and the one that completes the file publishes it. */
@@ -104,14 +105,14 @@ final class ResultUpload {
   }
 
   private void sendChunk(int byteCount, long fileByteCount, Duration age) throws IOException {
-    if (inFlight.size() == MAX_IN_FLIGHT_CHUNK_COUNT) {
+    // Uploads to one node share a window, but each may have one chunk in flight.
+    while (inFlight.size() == MAX_IN_FLIGHT_CHUNK_COUNT
+        || (!inFlight.isEmpty() && pendingByteCounts.get(node) >= WINDOW_BYTE_COUNT)) {
       new CancellationToken().await(inFlight.remove());
     }
     // The link's queue is FIFO, so this chunk also waits for those of other uploads.
     long queuedByteCount =
-        Math.max(
-            pendingByteCounts.get(node) + byteCount,
-            Math.min(file.size(), (long) CHUNK_BYTE_COUNT * MAX_IN_FLIGHT_CHUNK_COUNT));
+        Math.max(pendingByteCounts.get(node) + byteCount, Math.min(file.size(), WINDOW_BYTE_COUNT));
     Duration timeout =
         BASE_TIMEOUT.plusSeconds(
             Math.min(queuedByteCount / MIN_BYTES_PER_SECOND, MAX_TRANSFER_SECONDS));
