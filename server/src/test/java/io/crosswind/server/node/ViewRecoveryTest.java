@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks saved views while nodes stop and start. */
 class ViewRecoveryTest {
@@ -215,6 +216,19 @@ class ViewRecoveryTest {
 
   @Test
   void restartReadsTheTableMappingOfTheSubmission() throws Exception {
+    assertThat(queryDuringEntryEdit("SELECT")).isEqualTo("[{\"cents\": 301}]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "any DDL counts as a migration that needs the current entry",
+      withExceptions = AssertionError.class)
+  void restartAfterUnrelatedDdlReadsTheTableMappingOfTheSubmission() throws Exception {
+    assertThat(queryDuringEntryEdit("ALTER TABLE charges ADD note text"))
+        .contains("\"cents\": 301");
+  }
+
+  private static String queryDuringEntryEdit(String sourceSql) throws Exception {
     String table = "- {name: fees, source: crm, table: charges, columns: {%s}}\n";
     try (TestCluster cluster = TestCluster.startUnshared(1);
         var client = new ApiClient(cluster, 0, "root", "");
@@ -229,11 +243,12 @@ class ViewRecoveryTest {
               () -> describeOutcome(cluster, sql), Thread::startVirtualThread);
       TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 1);
 
+      cluster.getSource().executeScript("crm", sourceSql);
       cluster.updateConfig(0, text -> addRelations(text, table.formatted("tax: cents / 10"), ""));
       TestPostgres.waitUntil(() -> describeOutcome(cluster, "SELECT tax FROM fees").equals("[30]"));
       gate.executeScript("SELECT pg_advisory_unlock(42)");
 
-      assertThat(outcome.join()).isEqualTo("[{\"cents\": 301}]");
+      return outcome.join();
     }
   }
 
