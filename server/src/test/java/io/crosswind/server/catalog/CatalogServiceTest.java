@@ -27,10 +27,12 @@ import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.PinnedTable;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.exchange.TcpExchange;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.postgres.TestPostgres;
+import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.source.FakeMembership;
 import io.crosswind.server.source.ServerSession;
 import io.crosswind.server.source.SourceDriver;
@@ -47,6 +49,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -142,6 +145,37 @@ class CatalogServiceTest {
     assertThat(partitioned.rowCount()).isEqualTo(50);
     assertThat(partitioned.columnStatistics().get("region").mostCommonValues())
         .containsExactly("us");
+  }
+
+  @Test
+  void restoresAnEditedEntryForAQueryThatSkipsAPartition() throws IOException {
+    CatalogService service = startNodes(createConfig("b", TABLES));
+    Catalog catalog = service.getCatalog();
+    LogicalTable orders = catalog.tables().get(ORDERS);
+    var reachableOrders =
+        new LogicalTable(
+            ORDERS,
+            orders.columns(),
+            orders.primaryKey(),
+            "region",
+            orders.partitions().subList(0, 1));
+    List<PinnedTable> pinnedTables =
+        service.pinTables(
+            new AnalyzedQuery(
+                "TABLE orders",
+                null,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                Set.of(ORDERS),
+                List.of(),
+                catalog.withTables(Map.of(ORDERS, reachableOrders)),
+                List.of()));
+
+    service.updateConfig(createConfig("b", "tables: [{name: orders, source: b}]\n"));
+
+    assertThat(service.restoreCatalog(pinnedTables).restoredTables()).containsExactly(ORDERS);
   }
 
   @Test
