@@ -20,6 +20,10 @@ public final class Orderings {
   private Orderings() {}
 
   public static boolean isOrdered(Relation relation) {
+    // PostgreSQL evaluates a dependent join as a nested loop.
+    if (relation instanceof Relation.Join join) {
+      return isOrdered(join.left()) && Relations.isDependent(join);
+    }
     List<Relation> inputs = Relations.listInputs(relation);
     return isOrdered(
         relation,
@@ -32,18 +36,20 @@ public final class Orderings {
     return switch (operator) {
       case Sort _, Recursion _ -> true;
       case Limit limit -> isInputOrdered || !limit.order().isEmpty();
+      case Window window ->
+          isInputOrdered && window.partitionKeys().isEmpty() && window.order().isEmpty();
       case Filter _, Project _, With _, Values _, TableFunction _ -> isInputOrdered;
       default -> false;
     };
   }
 
   /** Returns whether users expect the result to follow the order of a sorted subquery. */
-  static boolean observesInputOrder(Relation operator) {
+  public static boolean observesInputOrder(Relation operator) {
     return switch (operator) {
       case Window window -> window.order().isEmpty();
       case DistinctOn distinct -> distinct.order().size() <= distinct.keys().size();
       case Aggregate aggregate ->
-          aggregate.calls().stream().anyMatch(call -> call.routine().name().endsWith("agg"));
+          aggregate.calls().stream().anyMatch(call -> call.routine().name().contains("agg"));
       default -> false;
     };
   }

@@ -37,6 +37,7 @@ import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.WindowCall;
+import io.crosswind.planner.dataflow.Orderings;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -58,6 +59,19 @@ final class ColumnPruner {
   private final Map<Integer, Set<Integer>> usedPositions = new HashMap<>();
 
   private final Set<Integer> prunedTableIds = new HashSet<>();
+
+  private final boolean keepsNestedOrder;
+
+  ColumnPruner() {
+    this(false);
+  }
+
+  /**
+   * @param keepsNestedOrder whether a needed order includes the sorts inside LATERAL and UNION ALL
+   */
+  ColumnPruner(boolean keepsNestedOrder) {
+    this.keepsNestedOrder = keepsNestedOrder;
+  }
 
   Relation pruneColumns(Relation root) {
     Relation pruned = pruneTo(root, root.columns(), true);
@@ -104,7 +118,7 @@ final class ColumnPruner {
       case Sort sort -> needsOrder ? pruneInput(sort, false) : pruneSubtree(sort.input(), false);
       case Limit limit ->
           pruneInput(limit, limit.order().isEmpty() && (needsOrder || !limit.isBarrier()));
-      case DistinctOn distinct -> pruneInput(distinct, distinct.order().isEmpty());
+      case DistinctOn distinct -> pruneInput(distinct, Orderings.observesInputOrder(distinct));
       case Aggregate(var input, var keys, var sets, var calls) -> {
         List<AggregateCall> kept =
             calls.stream().filter(call -> used.contains(call.variable())).toList();
@@ -120,13 +134,17 @@ final class ColumnPruner {
             ? pruneSubtree(input, needsOrder)
             : pruneInput(new Window(input, keys, order, frame, kept), order.isEmpty());
       }
-      case Join join -> pruneJoin(join);
+      case Join join -> pruneJoin(join, needsOrder);
       case SetOperation operation when operation.operator() == SetOperator.UNION_ALL -> {
         List<Integer> positions = listUsedPositions(operation);
         yield new SetOperation(
             SetOperator.UNION_ALL,
             operation.inputs().stream()
-                .map(input -> pruneTo(input, selectElements(input.columns(), positions), false))
+                .map(input ->
+                    pruneTo(
+                        input,
+                        selectElements(input.columns(), positions),
+                        needsOrder && keepsNestedOrder))
                 .toList(),
             selectElements(operation.columns(), positions));
       }
@@ -166,16 +184,17 @@ final class ColumnPruner {
     return Relations.mapInputs(markUses(operator), input -> pruneSubtree(input, needsOrder));
   }
 
-  private Relation pruneJoin(Join join) {
+  private Relation pruneJoin(Join join, boolean needsOrder) {
     if (join.kind() == JoinKind.LEFT
         && join.right().columns().stream().noneMatch(used::contains)
         && matchesAtMostOnce(join)) {
-      return pruneSubtree(join.left(), false);
+      return pruneSubtree(join.left(), needsOrder);
     }
     Scalar condition = ((Join) markUses(join)).condition();
+    boolean keepsOrder = needsOrder && Relations.isDependent(join);
     // The right input may use columns of the left one.
-    Relation right = pruneSubtree(join.right(), false);
-    return new Join(join.kind(), pruneSubtree(join.left(), false), right, condition);
+    Relation right = pruneSubtree(join.right(), keepsOrder && keepsNestedOrder);
+    return new Join(join.kind(), pruneSubtree(join.left(), keepsOrder), right, condition);
   }
 
   private static boolean matchesAtMostOnce(Join join) {

@@ -33,6 +33,7 @@ import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.algebra.WindowCall;
 import io.crosswind.planner.algebra.WindowFrame;
+import io.crosswind.planner.dataflow.Orderings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -277,7 +278,15 @@ public final class Decorrelator {
         : null;
   }
 
-  private @Nullable Pulled pullThroughGroups(Relation operator) {
+  private @Nullable Pulled pullThroughGroups(Relation original) {
+    Relation operator = original;
+    if (needsInputOrder(original)
+        && hasCorrelatedOrder(Relations.listInputs(original).getFirst())) {
+      operator = SortKeyPropagator.addInputKeys(original, constraints, allocator);
+      if (operator.equals(original)) {
+        return null;
+      }
+    }
     List<Variable> keys =
         switch (operator) {
           case Aggregate aggregate -> aggregate.keys();
@@ -300,6 +309,30 @@ public final class Decorrelator {
           default -> new DistinctOn(groups.input(), groups.keys(), ((DistinctOn) operator).order());
         };
     return new Pulled(regrouped, groups.conditions());
+  }
+
+  /** Returns whether {@link #pullThroughLimit} would remove the order of {@code input}. */
+  private boolean hasCorrelatedOrder(Relation input) {
+    return Orderings.isOrdered(input)
+        && Relations.contains(
+            input,
+            each ->
+                each instanceof Limit limit
+                    && !limit.count().equals(Constant.ofBigint(1))
+                    && !Collections.disjoint(outerColumns, Relations.listFreeVariables(limit)));
+  }
+
+  private static boolean needsInputOrder(Relation operator) {
+    return switch (operator) {
+      case Aggregate aggregate ->
+          aggregate.calls().stream().anyMatch(SortKeyPropagator::observesOrder);
+      case Window window
+          when window.listFrames().equals(List.of(WindowFrame.DEFAULT))
+              && window.calls().stream()
+                  .noneMatch(call -> SortKeyPropagator.observesOrder(call.routine())) ->
+          false;
+      default -> Orderings.observesInputOrder(operator);
+    };
   }
 
   private @Nullable Regrouped regroupRows(@Nullable Pulled input, List<Variable> oldKeys) {

@@ -59,12 +59,14 @@ public final class Normalizer {
    */
   public static Relation flatten(Relation query, VariableAllocator allocator) {
     return CommonTables.inlineCheapTables(
-        new ColumnPruner().pruneColumns(VolatileWindowKeys.resolveReferences(query)), allocator);
+        new ColumnPruner(/* keepsNestedOrder= */ true)
+            .pruneColumns(VolatileWindowKeys.resolveReferences(query)),
+        allocator);
   }
 
   private Relation applyRules() {
     var constraints = new Constraints(request.catalog());
-    applyRule(new ColumnPruner()::pruneColumns);
+    applyRule(new ColumnPruner(/* keepsNestedOrder= */ true)::pruneColumns);
     applyRule(ExpressionSimplifier::simplifyExpressions);
     boolean isFlattening = isEnabled(Rewrite.SUBQUERY_FLATTENING);
     if (isFlattening && hasOperator(With.class::isInstance)) {
@@ -72,6 +74,10 @@ public final class Normalizer {
     }
     simplifyOperators();
     pushPredicates(false);
+    // No condition moves below the row numbers that this rule adds, so it follows the pushdown.
+    applyRule(each ->
+        SortKeyPropagator.propagateKeys(
+            each, constraints, allocator, isEnabled(FALLIBLE_PUSHDOWN)));
     if (!isEnabled(Rewrite.ALL)) {
       applyRule(each -> Relations.rewrite(each, LateConditions::addBarrier));
       applyRule(each -> Relations.rewrite(each, LateConditions::preserveJoinOrder));

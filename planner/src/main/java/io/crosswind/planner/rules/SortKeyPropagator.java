@@ -1,0 +1,402 @@
+package io.crosswind.planner.rules;
+
+import com.google.common.collect.Lists;
+import io.crosswind.planner.algebra.AggregateCall;
+import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relation.CommonTableScan;
+import io.crosswind.planner.algebra.Relation.DistinctOn;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Relation.Limit;
+import io.crosswind.planner.algebra.Relation.Project;
+import io.crosswind.planner.algebra.Relation.SetOperation;
+import io.crosswind.planner.algebra.Relation.SetOperator;
+import io.crosswind.planner.algebra.Relation.Sort;
+import io.crosswind.planner.algebra.Relation.TableFunction;
+import io.crosswind.planner.algebra.Relation.Values;
+import io.crosswind.planner.algebra.Relation.Window;
+import io.crosswind.planner.algebra.Relation.With;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Routine;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Constant;
+import io.crosswind.planner.algebra.Scalar.Subquery;
+import io.crosswind.planner.algebra.Scalar.SubqueryKind;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.SortKey;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.algebra.VariableAllocator;
+import io.crosswind.planner.algebra.WindowCall;
+import io.crosswind.planner.algebra.WindowFrame;
+import io.crosswind.planner.algebra.WindowFrame.Bound;
+import io.crosswind.planner.algebra.WindowFrame.BoundKind;
+import io.crosswind.planner.dataflow.Orderings;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+
+/**
+ * Gives an operator that observes the order of its input that order as its own sort keys. Joins,
+ * unions and decorrelation may then reorder the input without changing the result.
+ */
+final class SortKeyPropagator {
+  private static final Set<String> PEER_FUNCTIONS =
+      Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
+  private static final Set<String> POSITION_FUNCTIONS =
+      Set.of("row_number", "ntile", "lag", "lead");
+  private static final WindowFrame WHOLE_PARTITION =
+      new WindowFrame(
+          WindowFrame.Unit.ROWS,
+          new Bound(BoundKind.UNBOUNDED_PRECEDING, null),
+          new Bound(BoundKind.UNBOUNDED_FOLLOWING, null),
+          WindowFrame.Exclusion.NO_OTHERS);
+
+  /** Each key is a column of every input of the union, and PostgreSQL allows 1,600. */
+  private static final int MAX_UNION_KEY_COUNT = 100;
+
+  private final Constraints constraints;
+  private final VariableAllocator allocator;
+  private final BiPredicate<Relation, SortedRows> needsKeys;
+  private final Map<Integer, SortedRows> definitionsByTableId = new HashMap<>();
+  private boolean hasAddedKeys;
+
+  /**
+   * @param relation has the original columns, followed by the other variables of {@code keys}
+   * @param keys empty if the order is unknown
+   * @param mayLoseOrder whether a plan for {@code relation} can have a join or a union
+   */
+  private record SortedRows(Relation relation, List<SortKey> keys, boolean mayLoseOrder) {
+    static SortedRows ofUnordered(Relation relation) {
+      return new SortedRows(relation, List.of(), false);
+    }
+  }
+
+  private SortKeyPropagator(
+      Constraints constraints,
+      VariableAllocator allocator,
+      BiPredicate<Relation, SortedRows> needsKeys) {
+    this.constraints = constraints;
+    this.allocator = allocator;
+    this.needsKeys = needsKeys;
+  }
+
+  /** Adds the keys of each order that passes a LATERAL join, a subquery's operator or UNION ALL. */
+  static Relation propagateKeys(
+      Relation root,
+      Constraints constraints,
+      VariableAllocator allocator,
+      boolean allowsEarlyErrors) {
+    var propagator =
+        new SortKeyPropagator(
+            constraints,
+            allocator,
+            (consumer, input) ->
+                input.mayLoseOrder()
+                    // A LIMIT with sort keys evaluates all rows of its input.
+                    && !(consumer instanceof Limit
+                        && Decorrelator.needsGuard(input.relation(), allowsEarlyErrors)));
+    Relation rewritten = propagator.rewriteSubtree(root);
+    return propagator.hasAddedKeys ? rewritten : root;
+  }
+
+  /** Adds the keys of any known order of the input. The result may have further columns. */
+  static Relation addInputKeys(
+      Relation operator, Constraints constraints, VariableAllocator allocator) {
+    return new SortKeyPropagator(constraints, allocator, (_, _) -> true).addKeys(operator);
+  }
+
+  private Relation rewriteSubtree(Relation relation) {
+    if (relation instanceof With with) {
+      return rewriteWith(with);
+    }
+    Relation operator = Relations.mapChildren(relation, this::rewriteSubtree);
+    if (Relations.hasSubquery(operator)) {
+      operator = Relations.mapScalars(operator, each -> Scalars.rewrite(each, this::sortArray));
+    }
+    return Relations.project(addKeys(operator), relation.columns());
+  }
+
+  private Relation rewriteWith(With with) {
+    int tableId = with.tableId();
+    Relation definition = rewriteSubtree(with.definition());
+    SortedRows sorted = deriveKeys(definition);
+    definitionsByTableId.put(tableId, sorted);
+    Relation body = rewriteSubtree(with.body());
+    return !sorted.keys().isEmpty()
+        ? new With(
+            tableId,
+            sorted.relation(),
+            Relations.rewrite(
+                body,
+                each ->
+                    each instanceof CommonTableScan scan && scan.tableId() == tableId
+                        ? Relations.project(extendScan(scan, sorted).relation(), scan.columns())
+                        : each))
+        : new With(tableId, definition, body);
+  }
+
+  private Scalar sortArray(Scalar scalar) {
+    if (!(scalar instanceof Subquery(var kind, var rows, var test, var type))
+        || kind != SubqueryKind.ARRAY) {
+      return scalar;
+    }
+    SortedRows input = deriveKeys(rows);
+    if (!input.mayLoseOrder()) {
+      return scalar;
+    }
+    hasAddedKeys = true;
+    Relation sorted = new Sort(input.relation(), input.keys());
+    return new Subquery(kind, Relations.project(sorted, rows.columns()), test, type);
+  }
+
+  private Relation addKeys(Relation operator) {
+    if (!acceptsKeys(operator)) {
+      return operator;
+    }
+    // A LIMIT over unordered outer rows may return the rows of any of them.
+    SortedRows input =
+        deriveKeys(Relations.listInputs(operator).getFirst(), !(operator instanceof Limit));
+    if (input.keys().isEmpty() || !needsKeys.test(operator, input)) {
+      return operator;
+    }
+    hasAddedKeys = true;
+    Relation rows = input.relation();
+    List<SortKey> keys = input.keys();
+    return switch (operator) {
+      case Limit limit -> new Limit(rows, keys, limit.offset(), limit.count(), false);
+      case DistinctOn distinct ->
+          new DistinctOn(rows, distinct.keys(), concatenateKeys(distinct.order(), keys));
+      case Window window -> {
+        // Without ORDER BY all rows are peers, so the default frame is the partition.
+        boolean readsPartition =
+            window.frame().equals(WindowFrame.DEFAULT)
+                && !window.calls().stream()
+                    .allMatch(call -> POSITION_FUNCTIONS.contains(call.routine().name()));
+        WindowFrame frame = readsPartition ? WHOLE_PARTITION : window.frame();
+        yield new Window(rows, window.partitionKeys(), keys, frame, window.calls());
+      }
+      case Aggregate(var _, var groupKeys, var sets, var calls) ->
+          new Aggregate(
+              rows, groupKeys, sets, calls.stream().map(call -> sortCall(call, keys)).toList());
+      default -> operator;
+    };
+  }
+
+  private static AggregateCall sortCall(AggregateCall call, List<SortKey> keys) {
+    return observesOrder(call)
+        ? new AggregateCall(
+            call.variable(), call.routine(), call.arguments(), false, keys, false, call.filter())
+        : call;
+  }
+
+  static boolean observesOrder(AggregateCall call) {
+    return call.order().isEmpty() && !call.isDistinct() && observesOrder(call.routine());
+  }
+
+  static boolean observesOrder(Routine routine) {
+    return routine.name().contains("agg")
+        || routine.name().endsWith("_value")
+        || POSITION_FUNCTIONS.contains(routine.name());
+  }
+
+  private static boolean acceptsKeys(Relation operator) {
+    return switch (operator) {
+      case Limit limit -> limit.order().isEmpty() && !limit.isBarrier() && !limit.hasTies();
+      case DistinctOn distinct -> Orderings.observesInputOrder(distinct);
+      case Aggregate aggregate ->
+          aggregate.calls().stream().anyMatch(SortKeyPropagator::observesOrder);
+      case Window window ->
+          window.order().isEmpty()
+              && (window.frame().equals(WindowFrame.DEFAULT) || ignoresPeers(window.frame()))
+              && window.listFrames().stream().skip(1).allMatch(SortKeyPropagator::ignoresPeers)
+              && window.calls().stream()
+                  .anyMatch(call ->
+                      observesOrder(call.routine())
+                          || window.listFrames().stream().anyMatch(SortKeyPropagator::ignoresPeers))
+              && window.calls().stream()
+                  .noneMatch(call -> PEER_FUNCTIONS.contains(call.routine().name()));
+      default -> false;
+    };
+  }
+
+  private static boolean ignoresPeers(WindowFrame frame) {
+    return frame.unit() == WindowFrame.Unit.ROWS
+        && frame.exclusion() == WindowFrame.Exclusion.NO_OTHERS;
+  }
+
+  private SortedRows deriveKeys(Relation relation) {
+    return deriveKeys(relation, true);
+  }
+
+  /**
+   * @param allowsUnorderedOuter whether to derive the order within each outer row of a LATERAL join
+   *     whose outer rows have none
+   */
+  private SortedRows deriveKeys(Relation relation, boolean allowsUnorderedOuter) {
+    SortedRows rows =
+        switch (relation) {
+          case Sort sort -> new SortedRows(sort, sort.order(), false);
+          case Limit limit when limit.count().equals(Constant.ofBigint(1)) && !limit.hasTies() ->
+              SortedRows.ofUnordered(limit);
+          case Limit limit when !limit.order().isEmpty() ->
+              new SortedRows(limit, limit.order(), false);
+          case Window window when window.partitionKeys().isEmpty() ->
+              deriveWindowKeys(window, allowsUnorderedOuter);
+          case Project project when !project.returnsSets() ->
+              inheritKeys(project, allowsUnorderedOuter);
+          case Filter _, Limit _, With _ -> inheritKeys(relation, allowsUnorderedOuter);
+          case TableFunction _ -> numberRows(relation);
+          case Values values when values.rows().size() > 1 -> numberRows(values);
+          case Join join when Relations.isDependent(join) ->
+              deriveJoinKeys(join, allowsUnorderedOuter);
+          case SetOperation union when union.operator() == SetOperator.UNION_ALL ->
+              deriveUnionKeys(union, allowsUnorderedOuter);
+          case CommonTableScan scan -> {
+            SortedRows definition = definitionsByTableId.get(scan.tableId());
+            yield definition == null || definition.keys().isEmpty()
+                ? SortedRows.ofUnordered(scan)
+                : extendScan(scan, definition);
+          }
+          default -> SortedRows.ofUnordered(relation);
+        };
+    return rows.keys().isEmpty() ? SortedRows.ofUnordered(relation) : rows;
+  }
+
+  private SortedRows inheritKeys(Relation operator, boolean allowsUnorderedOuter) {
+    List<Relation> inputs = new ArrayList<>(Relations.listInputs(operator));
+    SortedRows input = deriveKeys(inputs.getLast(), allowsUnorderedOuter);
+    boolean mayJoin =
+        Relations.hasSubquery(operator) && !SubqueryUnnester.isOrdered(inputs.getLast());
+    inputs.set(inputs.size() - 1, input.relation());
+    Relation result = Relations.withInputs(operator, inputs);
+    if (operator instanceof Project project) {
+      List<Assignment> assignments = new ArrayList<>(project.assignments());
+      input.keys().stream()
+          .map(SortKey::variable)
+          .distinct()
+          .filter(key -> !project.columns().contains(key))
+          .forEach(key -> assignments.add(Assignment.ofIdentity(key)));
+      result = new Project(input.relation(), assignments, false);
+    }
+    return new SortedRows(result, input.keys(), input.mayLoseOrder() || mayJoin);
+  }
+
+  /** Prefers a {@code row_number} call to the input's keys, because it also orders their ties. */
+  private SortedRows deriveWindowKeys(Window window, boolean allowsUnorderedOuter) {
+    SortedRows rows =
+        window.order().isEmpty()
+            ? inheritKeys(window, allowsUnorderedOuter)
+            : SortedRows.ofUnordered(window);
+    List<SortKey> numbers =
+        window.calls().stream()
+            .filter(call -> call.routine().name().equals("row_number"))
+            .map(call -> new SortKey(call.variable(), false, false))
+            .toList();
+    return rows.keys().isEmpty() || numbers.isEmpty()
+        ? rows
+        : new SortedRows(rows.relation(), numbers, rows.mayLoseOrder());
+  }
+
+  private SortedRows numberRows(Relation relation) {
+    Variable number = allocator.createVariable(Types.BIGINT);
+    var call = new WindowCall(number, Routine.ofFunction("row_number"), List.of(), null);
+    return new SortedRows(
+        new Window(relation, List.of(), List.of(), WindowFrame.DEFAULT, List.of(call)),
+        List.of(new SortKey(number, false, false)),
+        false);
+  }
+
+  private SortedRows extendScan(CommonTableScan scan, SortedRows definition) {
+    List<Variable> definedColumns = definition.relation().columns();
+    List<Variable> columns = new ArrayList<>(scan.columns());
+    definedColumns.stream()
+        .skip(columns.size())
+        .forEach(column -> columns.add(allocator.createVariable(column.type())));
+    return new SortedRows(
+        new CommonTableScan(scan.tableId(), columns),
+        definition.keys().stream()
+            .map(key -> replaceVariable(key, columns.get(definedColumns.indexOf(key.variable()))))
+            .toList(),
+        definition.mayLoseOrder());
+  }
+
+  /** Returns the order of a nested loop. A row number separates tied outer rows. */
+  private SortedRows deriveJoinKeys(Join join, boolean allowsUnorderedOuter) {
+    SortedRows left = deriveKeys(join.left(), allowsUnorderedOuter);
+    SortedRows right =
+        (join.kind() == JoinKind.INNER || join.kind() == JoinKind.LEFT)
+                && (allowsUnorderedOuter || !left.keys().isEmpty() || mayRemoveSort(join.right()))
+            ? deriveKeys(join.right())
+            : SortedRows.ofUnordered(join.right());
+    if (!right.keys().isEmpty()) {
+      SortedRows numbered = numberRows(left.relation());
+      left =
+          new SortedRows(numbered.relation(), concatenateKeys(left.keys(), numbered.keys()), true);
+    }
+    return new SortedRows(
+        new Join(join.kind(), left.relation(), right.relation(), join.condition()),
+        concatenateKeys(left.keys(), right.keys()),
+        true);
+  }
+
+  /** A LIMIT over one source stays in its nested loop, which an outer LIMIT can stop early. */
+  private boolean mayRemoveSort(Relation right) {
+    return SubqueryUnnester.isOrdered(right)
+        && (constraints.joinsSources(right)
+            || !Relations.contains(
+                right, each -> each instanceof Limit limit && !limit.isBarrier()));
+  }
+
+  /** Sorts by the index of the input, then by its keys, which are NULL in the other inputs. */
+  private SortedRows deriveUnionKeys(SetOperation union, boolean allowsUnorderedOuter) {
+    List<SortedRows> branches =
+        union.inputs().stream().map(input -> deriveKeys(input, allowsUnorderedOuter)).toList();
+    int keyCount = branches.stream().mapToInt(branch -> branch.keys().size()).sum();
+    if (keyCount == 0 || keyCount > MAX_UNION_KEY_COUNT) {
+      return SortedRows.ofUnordered(union);
+    }
+    List<SortKey> keys = new ArrayList<>();
+    keys.add(new SortKey(allocator.createVariable(Types.BIGINT), false, false));
+    List<Variable> branchKeys = new ArrayList<>();
+    for (SortedRows branch : branches) {
+      for (SortKey key : branch.keys()) {
+        branchKeys.add(key.variable());
+        keys.add(replaceVariable(key, allocator.createVariable(key.variable().type())));
+      }
+    }
+    List<Relation> inputs = new ArrayList<>();
+    for (int index = 0; index < branches.size(); index++) {
+      Relation branch = branches.get(index).relation();
+      List<Scalar> values = new ArrayList<>(union.inputs().get(index).columns());
+      values.add(Constant.ofBigint(index));
+      branchKeys.forEach(
+          key -> values.add(branch.columns().contains(key) ? key : new Constant(null, key.type())));
+      List<Variable> columns =
+          values.stream().map(value -> allocator.createVariable(value.type())).toList();
+      inputs.add(OperatorSimplifier.assignColumns(branch, columns, values));
+    }
+    List<Variable> columns = new ArrayList<>(union.columns());
+    columns.addAll(Lists.transform(keys, SortKey::variable));
+    return new SortedRows(new SetOperation(union.operator(), inputs, columns), keys, true);
+  }
+
+  private static SortKey replaceVariable(SortKey key, Variable variable) {
+    return new SortKey(variable, key.isDescending(), key.areNullsFirst());
+  }
+
+  private static List<SortKey> concatenateKeys(List<SortKey> first, List<SortKey> second) {
+    Set<Variable> variables = new HashSet<>();
+    return Stream.concat(first.stream(), second.stream())
+        .filter(key -> variables.add(key.variable()))
+        .toList();
+  }
+}

@@ -1,0 +1,52 @@
+-- Values that depend on the order of a sorted subquery.
+
+-- at a
+CREATE TABLE sorted_accounts AS SELECT id FROM generate_series(1, 21) id;
+
+-- at a b
+CREATE TABLE sorted_scans (id int, account_id int, score int);
+
+-- at a
+INSERT INTO sorted_scans SELECT i, i % 20 + 1, i * 37 % 601 FROM generate_series(1, 300) i;
+
+-- at b
+INSERT INTO sorted_scans SELECT i, i % 20 + 1, i * 37 % 601 FROM generate_series(301, 600) i;
+
+-- A correlated LIMIT keeps its order.
+-- many plans
+SELECT a.id, (SELECT array_agg(id) FROM (SELECT s.id FROM sorted_scans s WHERE s.account_id = a.id ORDER BY s.score DESC LIMIT 9) q) FROM sorted_accounts a;
+SELECT a.id, (SELECT id FROM (SELECT s.id FROM sorted_scans s WHERE s.account_id = a.id ORDER BY s.score DESC LIMIT 9) q WHERE id > 50 OFFSET 2 LIMIT 1) FROM sorted_accounts a;
+SELECT a.id, ARRAY(SELECT id * row_number() OVER () + count(*) OVER () FROM (SELECT s.id FROM sorted_scans s WHERE s.account_id = a.id ORDER BY s.score DESC LIMIT 9) q) FROM sorted_accounts a;
+SELECT a.id, (SELECT sum(id) FROM (SELECT DISTINCT ON (id > 0) id FROM (SELECT s.id FROM sorted_scans s WHERE s.account_id = a.id ORDER BY s.score DESC LIMIT 9) q) r) FROM sorted_accounts a;
+
+-- A correlated LIMIT keeps its order for an operator that cannot take sort keys.
+SELECT a.id, ARRAY(SELECT lag(id) OVER () + rank() OVER () FROM (SELECT s.id FROM sorted_scans s WHERE s.account_id = a.id ORDER BY s.score DESC LIMIT 9) q) FROM sorted_accounts a;
+SELECT a.id, (SELECT array_agg(n) FROM (SELECT generate_series(id, id + 1) n FROM (SELECT s.id FROM sorted_scans s WHERE s.account_id = a.id ORDER BY s.score DESC LIMIT 9) q) r) FROM sorted_accounts a;
+
+-- LATERAL keeps the order of both inputs.
+SELECT a.id, json_agg(q.id)::text FROM sorted_accounts a LEFT JOIN LATERAL (SELECT s.id FROM sorted_scans s WHERE s.account_id = a.id ORDER BY s.score DESC LIMIT 9) q ON true GROUP BY 1;
+SELECT a.id, array_agg(q.id) FROM sorted_accounts a, LATERAL (SELECT s.id FROM sorted_scans s WHERE s.account_id = a.id ORDER BY s.score DESC) q GROUP BY 1;
+SELECT q.id FROM sorted_accounts a, LATERAL (SELECT s.id FROM sorted_scans s WHERE s.account_id = a.id ORDER BY s.score DESC) q WHERE a.id = 3 LIMIT 2;
+SELECT array_agg(id * 10 + n) FROM (SELECT s.id FROM sorted_scans s ORDER BY s.score DESC) q, generate_series(1, id % 3) n;
+SELECT id, n FROM (SELECT s.id FROM sorted_scans s ORDER BY s.score DESC) q, generate_series(1, id % 3) n OFFSET 3 LIMIT 2;
+SELECT array_agg(id * 10 + n) FROM (SELECT id FROM generate_series(1, 5) id ORDER BY 1 DESC) q, generate_series(1, id) n;
+
+-- A subquery that becomes a join keeps the order of a common table or a function.
+WITH q AS (SELECT id FROM sorted_scans ORDER BY score DESC LIMIT 50)
+SELECT array_agg(id) FROM q WHERE id > (SELECT min(id) FROM q) AND EXISTS (SELECT FROM sorted_scans s WHERE s.score = q.id);
+WITH q AS (SELECT id FROM sorted_scans ORDER BY score DESC LIMIT 50)
+SELECT ARRAY(SELECT (SELECT max(s.id) FROM sorted_scans s WHERE s.score = q.id) FROM q), ARRAY(TABLE q UNION ALL TABLE q), 65 IN (TABLE q);
+SELECT ARRAY(SELECT (SELECT max(id) FROM sorted_scans WHERE score = n) FROM generate_series(700, 1, -1) n);
+
+-- UNION ALL keeps the order of its inputs.
+SELECT array_agg(id) FROM (SELECT id FROM (SELECT s.id FROM sorted_scans s ORDER BY s.score DESC) q UNION ALL SELECT 0 UNION ALL (SELECT id FROM sorted_accounts ORDER BY id::text)) r;
+SELECT id FROM (SELECT s.id FROM sorted_scans s ORDER BY s.score DESC) q UNION ALL SELECT 0 LIMIT 2;
+SELECT ARRAY((SELECT id FROM generate_series(1, 5) id ORDER BY 1 DESC) UNION ALL SELECT 0);
+
+-- A sort is not pruned below a removed join, or below DISTINCT ON that sorts only by its keys.
+SELECT array_agg(id) FROM (SELECT s.id FROM sorted_scans s ORDER BY s.score DESC) q LEFT JOIN (SELECT DISTINCT id FROM sorted_accounts) a USING (id);
+SELECT DISTINCT ON (account_id) account_id, id FROM (SELECT * FROM sorted_scans ORDER BY account_id, score DESC) q ORDER BY account_id;
+
+-- A LIMIT does not fail on a row after its last.
+SELECT (SELECT count(*) FROM sorted_scans WHERE id = n) / (3 - n) FROM generate_series(1, 5) n LIMIT 1;
+SELECT 6 / (3 - n) FROM generate_series(1, 5) n UNION ALL SELECT id FROM sorted_accounts LIMIT 1;
