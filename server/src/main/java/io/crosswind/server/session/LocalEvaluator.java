@@ -39,6 +39,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,8 @@ public final class LocalEvaluator {
   private static final int MAX_CACHED_SETTING_COUNT = 1000;
   private static final int MAX_COLUMN_COUNT = 1600;
   private static final int MAX_SETTING_LENGTH = 1024;
+  private static final Pattern ZONE_INTERVAL =
+      Pattern.compile("INTERVAL '([^']*)' (HOUR|MINUTE|HOUR TO MINUTE|\\(\\d+\\))");
 
   /** Together with the reserved slots, these are the connections for source-free statements. */
   private static final int SHARED_SLOT_COUNT = 12;
@@ -218,10 +222,26 @@ public final class LocalEvaluator {
     if (normalized == null) {
       normalized =
           queryValue(
-              Command.of("SELECT pg_catalog.set_config($1, $2, true)", name, value), settings);
+              Command.of(
+                  "SELECT pg_catalog.set_config($1, $2, true)",
+                  name,
+                  name.equals("timezone") ? applyIntervalModifier(value, settings) : value),
+              settings);
       normalizedValues.put(assignment, normalized);
     }
     return normalized;
+  }
+
+  /** {@code set_config} accepts an interval as a time zone only without fields and precision. */
+  private String applyIntervalModifier(String timeZone, SessionSettings settings) {
+    Matcher matcher = ZONE_INTERVAL.matcher(timeZone);
+    if (!matcher.matches()) {
+      return timeZone;
+    }
+    String sql =
+        "SELECT (%s::interval %s)::pg_catalog.text"
+            .formatted(SqlText.quoteLiteral(matcher.group(1)), matcher.group(2));
+    return "INTERVAL '%s'".formatted(queryValue(Command.of(sql), settings));
   }
 
   /** Returns the session's value of a parameter, or else the private PostgreSQL's. */

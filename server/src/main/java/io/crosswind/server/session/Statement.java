@@ -47,7 +47,12 @@ public sealed interface Statement {
     }
   }
 
-  record CreateTableAs(NewTable table, List<String> columns, SqlFragment query, boolean hasData)
+  record CreateTableAs(
+      NewTable table,
+      List<String> columns,
+      String storageClause,
+      SqlFragment query,
+      boolean hasData)
       implements TableWrite, WithQuery {
     @Override
     public String command() {

@@ -299,12 +299,28 @@ public final class StatementParser {
     if (tokens.acceptTokens("default") || (isTimeZone && tokens.acceptTokens("local"))) {
       value = null;
     } else if (isTimeZone && tokens.acceptTokens("interval")) {
-      value = "INTERVAL '%s'".formatted(tokens.readValue());
-      tokens.acceptTokens("hour", "to", "minute");
+      value = readZoneInterval();
     } else {
       value = readValueList(name);
     }
     return new Statement.SetParameter(name, value, isLocal, "SET");
+  }
+
+  private String readZoneInterval() {
+    String modifier = "";
+    if (tokens.acceptTokens("(")) {
+      modifier =
+          " (%s)"
+              .formatted(tokens.readToken(token -> token.kind() == SqlToken.Kind.NUMBER).value());
+      tokens.expectTokens(")");
+    }
+    String interval = tokens.readValue();
+    if (modifier.isEmpty() && tokens.acceptTokens("hour")) {
+      modifier = tokens.acceptTokens("to", "minute") ? " HOUR TO MINUTE" : " HOUR";
+    } else if (modifier.isEmpty() && tokens.acceptTokens("minute")) {
+      modifier = " MINUTE";
+    }
+    return "INTERVAL '%s'%s".formatted(interval, modifier);
   }
 
   private String readValueList(String name) {

@@ -196,7 +196,11 @@ final class TableWriter {
         editor
             .get()
             .changeDefinition(
-                table, definition.toString(), table.name(), transaction.getTables(), null);
+                table,
+                definition + create.storageClause(),
+                table.name(),
+                transaction.getTables(),
+                null);
     if (!create.hasData()) {
       storeTable(transaction.getTables(), defined);
       return create.command();

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -179,6 +180,7 @@ final class WriteParser {
     boolean mayExist = tokens.acceptTokens("if", "not", "exists");
     RelationName name = readName();
     SqlFragment elements = tokens.isAt("(") ? tokens.readParenthesized() : null;
+    String storageClause = readStorageClause();
     var table = new Statement.NewTable(name, isTemporary, mayExist, readCommitAction());
     if (!tokens.acceptTokens("as")) {
       tokens.expectEnd();
@@ -192,7 +194,31 @@ final class WriteParser {
     if (hasNoData || (lastTokens.size() > 2 && startsWith(lastTokens, "data", "with"))) {
       query = query.getSubstring(0, lastTokens.get(hasNoData ? 3 : 2).end());
     }
-    return new Statement.CreateTableAs(table, parseColumns(elements), query, !hasNoData);
+    return new Statement.CreateTableAs(
+        table, parseColumns(elements), storageClause, query, !hasNoData);
+  }
+
+  /** Returns the clauses USING and WITH, each after a space, with their names and values quoted. */
+  private String readStorageClause() {
+    String method =
+        tokens.acceptTokens("using")
+            ? " USING " + SqlText.quoteIdentifier(tokens.readIdentifier())
+            : "";
+    if (tokens.acceptTokens("without", "oids") || !tokens.acceptTokens("with", "(")) {
+      return method;
+    }
+    var parameters = new StringJoiner(", ", " WITH (", ")");
+    do {
+      String name =
+          String.join(
+              ".", tokens.readIdentifiers(".").stream().map(SqlText::quoteIdentifier).toList());
+      parameters.add(
+          tokens.acceptTokens("=")
+              ? name + " = " + SqlText.quoteLiteral(tokens.readValue())
+              : name);
+    } while (tokens.acceptTokens(","));
+    tokens.expectTokens(")");
+    return method + parameters;
   }
 
   private CommitAction readCommitAction() {

@@ -429,3 +429,26 @@ ALTER TABLE checked ADD CHECK (w > 100) NOT VALID
 ALTER TABLE checked ALTER v TYPE bigint USING v * 100 -- 23514
 ALTER TABLE checked ALTER v TYPE bigint USING v * 10, ALTER w TYPE bigint USING w * 2
 TABLE checked
+
+-- The fields of an interval decide the offset of a time zone.
+SET TIME ZONE INTERVAL '2' HOUR
+SELECT current_setting('TimeZone'), timestamptz '2026-01-01 00:00+00'::text
+SET TIME ZONE INTERVAL '-3:30' HOUR
+SHOW TIME ZONE
+SET TIME ZONE INTERVAL '90' HOUR TO MINUTE
+SHOW TIME ZONE
+SET TIME ZONE INTERVAL '45' MINUTE
+SHOW TIME ZONE
+SET TIME ZONE INTERVAL (0) '3:59:59.9'
+SHOW TIME ZONE
+SET TIME ZONE INTERVAL 'x' HOUR -- 22007
+SET TIME ZONE INTERVAL '2' DAY -- 42601
+
+-- A temporary table accepts storage parameters.
+CREATE TEMP TABLE filled (id int PRIMARY KEY, label text) WITH (fillfactor=100)
+INSERT INTO filled VALUES (1, 'a')
+CREATE TEMP TABLE copied USING heap WITH (fillfactor = 70, oids = false, toast.autovacuum_enabled, log_autovacuum_min_duration=-1) ON COMMIT PRESERVE ROWS AS TABLE filled
+CREATE TEMP TABLE plain (id int) WITHOUT OIDS
+SELECT id, label FROM copied JOIN customers USING (id)
+CREATE TEMP TABLE invalid (id int) WITH (fillfactor = 1) -- 22023
+CREATE TEMP TABLE invalid WITH (missing = 1) AS SELECT 1 -- 22023
