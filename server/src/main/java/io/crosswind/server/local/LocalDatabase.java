@@ -81,6 +81,7 @@ public final class LocalDatabase implements AutoCloseable {
 
   private final List<String> setupStatements = new ArrayList<>();
   private List<ViewDefinition> viewDefinitions = List.of();
+  private Set<String> configuredViewNames = Set.of();
   private volatile Function<String, Predicate<NamedRelation>> grants = _ -> _ -> true;
   private volatile @Nullable Instance instance;
   private volatile boolean isUnresponsive;
@@ -112,7 +113,12 @@ public final class LocalDatabase implements AutoCloseable {
     volatile LogicalSchema schema;
     volatile AnalysisCache analyses;
 
-    Instance(LocalServer server, Catalog catalog, List<ViewDefinition> views, String timeZone) {
+    Instance(
+        LocalServer server,
+        Catalog catalog,
+        List<ViewDefinition> views,
+        Set<String> configuredViewNames,
+        String timeZone) {
       this.server = server;
       profile = LocalProfiles.readProfile(server);
       analyzer = new QueryAnalyzer(server, new BuiltInFunctions(server));
@@ -120,18 +126,21 @@ public final class LocalDatabase implements AutoCloseable {
       readerRoles = new ReaderRoles(server);
       schema =
           installer
-              .installSchema(LocalProfiles.applyProfile(catalog, profile), views)
+              .installSchema(
+                  LocalProfiles.applyProfile(catalog, profile), views, configuredViewNames)
               .withViewColumns();
       installer.updateRowCounts(catalog);
       analyses = new AnalysisCache(analyzer, new LiteralConverter(server));
     }
 
-    void changeSchema(Catalog catalog, List<ViewDefinition> views) {
+    void changeSchema(
+        Catalog catalog, List<ViewDefinition> views, Set<String> configuredViewNames) {
       analyzer.clearLookups();
       readerRoles.clearRoles();
       schema =
           installer
-              .installSchema(LocalProfiles.applyProfile(catalog, profile), views)
+              .installSchema(
+                  LocalProfiles.applyProfile(catalog, profile), views, configuredViewNames)
               .withViewColumns();
       installer.updateRowCounts(catalog);
       analyses = new AnalysisCache(analyzer, new LiteralConverter(server));
@@ -153,21 +162,34 @@ public final class LocalDatabase implements AutoCloseable {
   /**
    * Makes {@code catalog} the logical schema.
    *
-   * @param views the SELECT of each view in schema public by name, in dependency order
+   * @param views the SELECT of each configured view by name, in dependency order
    */
   public void installCatalog(Catalog catalog, Map<String, String> views) {
     installCatalog(
         catalog,
         views.entrySet().stream()
             .map(view -> new ViewDefinition(view.getKey(), view.getValue()))
-            .toList());
+            .toList(),
+        views.keySet());
   }
 
-  /** Makes {@code catalog} the logical schema. {@code views} are in dependency order. */
-  public void installCatalog(Catalog catalog, List<ViewDefinition> views) {
+  /** Makes {@code catalog} the logical schema. {@code savedViews} are in dependency order. */
+  public void installCatalog(Catalog catalog, List<ViewDefinition> savedViews) {
+    installCatalog(catalog, savedViews, Set.of());
+  }
+
+  /**
+   * Makes {@code catalog} the logical schema. {@code views} are in dependency order.
+   *
+   * @param configuredNames the names of those {@code views} that the configuration defines
+   */
+  public void installCatalog(
+      Catalog catalog, List<ViewDefinition> views, Set<String> configuredNames) {
     runWhenUnused(() -> {
       Instance current = instance;
-      boolean hasSameViews = views.equals(viewDefinitions);
+      boolean hasSameViews =
+          views.equals(viewDefinitions) && configuredNames.equals(configuredViewNames);
+      configuredViewNames = Set.copyOf(configuredNames);
       viewDefinitions = List.copyOf(views);
       if (current == null
           || !current.server.isAlive()
@@ -186,7 +208,7 @@ public final class LocalDatabase implements AutoCloseable {
 
   private Instance changeSchema(Instance current, Catalog catalog) {
     try {
-      current.changeSchema(catalog, viewDefinitions);
+      current.changeSchema(catalog, viewDefinitions, configuredViewNames);
       return current;
     } catch (QueryException failure) {
       LOGGER.warn("cannot change the logical schema in place; restarting", failure);
@@ -746,7 +768,8 @@ public final class LocalDatabase implements AutoCloseable {
     var server = new LocalServer(options, catalog.locale());
     try {
       setupStatements.forEach(server::executeScriptAsOwner);
-      var started = new Instance(server, catalog, viewDefinitions, options.timeZone());
+      var started =
+          new Instance(server, catalog, viewDefinitions, configuredViewNames, options.timeZone());
       instance = started;
       return started;
     } catch (RuntimeException failure) {

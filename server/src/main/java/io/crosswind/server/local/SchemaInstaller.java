@@ -59,7 +59,8 @@ final class SchemaInstaller {
     this.viewSettings = viewSettings;
   }
 
-  LogicalSchema installSchema(Catalog catalog, List<ViewDefinition> views) {
+  LogicalSchema installSchema(
+      Catalog catalog, List<ViewDefinition> views, Set<String> configuredViewNames) {
     Map<TableName, String> tableDefinitions = new LinkedHashMap<>();
     catalog.tables().forEach((name, table) -> tableDefinitions.put(name, defineTable(table)));
     Set<String> obsoleteTypes = types.listObsoleteNames(catalog);
@@ -90,19 +91,23 @@ final class SchemaInstaller {
     Set<TableName> changedViews = new HashSet<>();
     for (ViewDefinition definition : views) {
       TableName name = ViewEditor.qualifyName(definition.name());
+      boolean isConfigured = configuredViewNames.contains(definition.name());
       LogicalSchema.View view = installedViews.get(name);
       if (hasSameTables
           && view != null
           && view.definition().equals(definition)
           && view.query().relations().stream()
               .map(NamedRelation::name)
-              .noneMatch(changedViews::contains)) {
+              .allMatch(input ->
+                  !changedViews.contains(input)
+                      && (installedTables.containsKey(input)
+                          || schema.views().containsKey(input)))) {
         schema.relationNames().put(oids.get(name), name);
         schema.views().put(name, view);
         continue;
       }
       changedViews.add(name);
-      tryCreateRelation(name, () -> installView(definition, schema), schema);
+      tryCreateRelation(name, () -> installView(definition, isConfigured, schema), schema);
       if (view != null && !schema.views().containsKey(name)) {
         dropView(name);
       }
@@ -186,19 +191,20 @@ final class SchemaInstaller {
   /**
    * Replaces a view in place if its columns allow, because running stages may name its row type.
    */
-  private void installView(ViewDefinition definition, LogicalSchema schema) {
+  private void installView(ViewDefinition definition, boolean isConfigured, LogicalSchema schema) {
     try {
-      createOrReplaceView(definition, schema);
+      createOrReplaceView(definition, isConfigured, schema);
     } catch (QueryException failure) {
       if (!failure.getError().sqlState().equals(ViewEditor.INVALID_TABLE_DEFINITION)) {
         throw failure;
       }
       dropView(ViewEditor.qualifyName(definition.name()));
-      createOrReplaceView(definition, schema);
+      createOrReplaceView(definition, isConfigured, schema);
     }
   }
 
-  private void createOrReplaceView(ViewDefinition definition, LogicalSchema schema) {
+  private void createOrReplaceView(
+      ViewDefinition definition, boolean isConfigured, LogicalSchema schema) {
     try {
       SchemaOverlay.retryAfterDeadlock(() ->
           server.analysisPool.useConnection(
@@ -207,7 +213,11 @@ final class SchemaInstaller {
                   server.runCancellingBlockers(
                       connection,
                       () -> {
-                        commitView(new ViewEditor(connection, viewSettings), definition, schema);
+                        commitView(
+                            new ViewEditor(connection, viewSettings),
+                            definition,
+                            isConfigured,
+                            schema);
                         return true;
                       })));
     } catch (UnavailableRelationException failure) {
@@ -215,7 +225,8 @@ final class SchemaInstaller {
     }
   }
 
-  private void commitView(ViewEditor editor, ViewDefinition definition, LogicalSchema schema) {
+  private void commitView(
+      ViewEditor editor, ViewDefinition definition, boolean isConfigured, LogicalSchema schema) {
     TableName name = ViewEditor.qualifyName(definition.name());
     SessionSettings settings = editor.getSettings(definition);
     EnumLabelBindings.checkLabels(definition, schema.catalog());
@@ -227,6 +238,9 @@ final class SchemaInstaller {
     QueryAnalyzer.createSearchPathCheck(editor.connection(), statement, settings)
         .checkRelations(schema.mapUnavailableRelations());
     AnalyzedQuery query = analyzer.translateStatement(statement, schema);
+    if (isConfigured) {
+      editor.checkColumnBindings(sql);
+    }
     for (NamedRelation relation : query.relations()) {
       // Only text with its own settings has unqualified names.
       if (definition.settings() != null

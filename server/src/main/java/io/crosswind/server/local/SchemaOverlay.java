@@ -359,6 +359,10 @@ final class SchemaOverlay {
       String sql = editor.adaptToInputs(view);
       editor.createOrReplaceView(view.name(), List.of(), sql, editor.getSettings(view));
       TypeBindings.checkView(editor, view, sql, schema.catalog());
+      if (!isClientView(view)) {
+        checkConfiguredInputs(name);
+        editor.checkColumnBindings(sql);
+      }
       registerRelation(name);
       createdViews.put(name, new CreatedView(view, sql));
     } catch (QueryException failure) {
@@ -371,6 +375,27 @@ final class SchemaOverlay {
       var _ = schema.addMissingRelation(name, failure);
     }
     editor.connection().execute("RELEASE creation");
+  }
+
+  /** Returns false for a configured view, and for one of 0.2.0 that has no recorded inputs. */
+  private static boolean isClientView(ViewDefinition view) {
+    return view.origin() != null || view.settings() != null || !view.inputs().isEmpty();
+  }
+
+  /**
+   * Throws 55000 if a client's view has the name of an input of the configured view {@code name}.
+   */
+  private void checkConfiguredInputs(TableName name) {
+    for (TableName input : editor.listInputNames(SqlText.quoteTableName(name))) {
+      CreatedView created = createdViews.get(input);
+      ViewDefinition view =
+          created == null ? schema.describeRelation(input).view() : created.definition();
+      if (view != null && isClientView(view)) {
+        throw new QueryException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "a view from CREATE VIEW hides its input \"%s\"".formatted(input.name()));
+      }
+    }
   }
 
   private void createTemporaryTable(QueryContext.TableDefinition table) {

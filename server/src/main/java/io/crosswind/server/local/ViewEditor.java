@@ -8,6 +8,7 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.analysis.ColumnBindingCheck;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.postgres.Command;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,6 +171,48 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
         null,
         deparsed.attributeNames(),
         deparsed.typeBindings());
+  }
+
+  /** Applies {@link ColumnBindingCheck} to the valid query of a configured view. */
+  void checkColumnBindings(String sql) {
+    // Since PostgreSQL 17, only this output of a tree has locations.
+    Map<String, String> parameters =
+        LocalSettings.toParameters(appendTemporarySchema(defaultSettings));
+    Command settingsCommand = LocalSettings.createCommand(parameters);
+    Command debugCommand =
+        LocalSettings.createCommand(
+            Map.of(
+                "debug_print_parse",
+                "on",
+                "debug_pretty_print",
+                "off",
+                "client_min_messages",
+                "log"));
+    connection.executePipeline(
+        List.of(settingsCommand, Command.of("SAVEPOINT bindings"), debugCommand));
+    String nodeText =
+        connection.collectNotices(List.of(Command.describeStatement(sql))).stream()
+            .flatMap(notice -> Stream.ofNullable(notice.detail()))
+            .filter(detail -> detail.startsWith("{QUERY"))
+            .toList()
+            .getLast();
+    connection.execute("ROLLBACK TO bindings");
+    ColumnBindingCheck.checkQuery(sql, nodeText.replace('\n', ' '), this::isValidQuery);
+    connection.execute("RELEASE bindings");
+  }
+
+  private boolean isValidQuery(String sql) {
+    try {
+      connection.executePipeline(
+          List.of(Command.of("SAVEPOINT validation"), Command.describeStatement(sql)));
+      return true;
+    } catch (QueryException failure) {
+      if (!failure.getError().sqlState().startsWith("42")) {
+        throw failure;
+      }
+      connection.execute("ROLLBACK TO validation");
+      return false;
+    }
   }
 
   /** Returns the existing view {@code name} with its current inputs and enum labels. */

@@ -37,6 +37,7 @@ public final class PostgresConnection implements AutoCloseable {
   private final Map<String, CachedStatement> cachedStatements = new ConcurrentHashMap<>();
   private int processId;
   private int secretKey;
+  private @Nullable List<QueryError> collectedNotices;
   private volatile boolean isInTransaction;
   private volatile boolean isOpen = true;
   private volatile boolean sendsTrailingSync;
@@ -111,6 +112,18 @@ public final class PostgresConnection implements AutoCloseable {
         // The callback may still be running, and must not hit the caller's next statement.
         close();
       }
+    }
+  }
+
+  /** Like {@link #executePipeline(List)}, but returns the server's notices. */
+  public List<QueryError> collectNotices(List<Command> commands) {
+    List<QueryError> notices = new ArrayList<>();
+    collectedNotices = notices;
+    try {
+      executePipeline(commands);
+      return notices;
+    } finally {
+      collectedNotices = null;
     }
   }
 
@@ -401,12 +414,14 @@ public final class PostgresConnection implements AutoCloseable {
     return fields;
   }
 
-  /** Reads the next message, and records BackendKeyData. */
+  /** Reads the next message, and records BackendKeyData and requested notices. */
   private char readMessage() throws IOException {
     char type = reader.readMessage();
     if (type == 'K') {
       processId = reader.readInt();
       secretKey = reader.readInt();
+    } else if (type == 'N' && collectedNotices != null) {
+      collectedNotices.add(reader.readError());
     }
     return type;
   }

@@ -125,6 +125,8 @@ public final class ViewCatalog {
           new ViewDefinition(
               view.name(), barrierDefinitions.getOrDefault(view.name(), view.sql())));
     }
+    Set<String> configuredNames =
+        definitions.stream().map(ViewDefinition::name).collect(ImmutableSet.toImmutableSet());
     Map<String, SavedView> pendingViews = new LinkedHashMap<>();
     ViewSnapshot snapshot = store.getSnapshot();
     List<SavedView> savedViews =
@@ -132,7 +134,7 @@ public final class ViewCatalog {
     savedViews.forEach(view -> pendingViews.put(view.name(), migration.addInputs(view)));
     List.copyOf(pendingViews.keySet())
         .forEach(name -> addAfterInputs(name, pendingViews, definitions));
-    database.installCatalog(catalog, definitions);
+    database.installCatalog(catalog, definitions, configuredNames);
     barriers = new Barriers(grants, barrierDefinitions);
     installedVersion = snapshot.version();
     migration.recordInputs(savedViews);

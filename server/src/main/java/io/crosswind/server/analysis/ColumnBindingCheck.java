@@ -1,0 +1,461 @@
+package io.crosswind.server.analysis;
+
+import com.google.common.base.Utf8;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.lexer.SqlLexer;
+import io.crosswind.server.lexer.SqlToken;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a query in which a reference binds to another target, without an error, when a table
+ * gains or loses a column.
+ *
+ * <p>PostgreSQL resolves a name to the first of several candidates. This check accepts only the
+ * first candidate that a table could supply, so it needs no record of an earlier schema. See
+ * journal/bug-access-50.md.
+ */
+public final class ColumnBindingCheck {
+  // The values of RTEKind.
+  private static final int RELATION = 0;
+  private static final int SUBQUERY = 1;
+  private static final int JOIN = 2;
+  private static final int FUNCTION = 3;
+  private static final int COMMON_TABLE = 6;
+  private static final int GROUP = 9;
+
+  private static final long FIRST_USER_OID = 16_384;
+  private static final String INVALID_OBJECT_DEFINITION = "42P17";
+  private static final Set<String> CLAUSE_TERMINATORS =
+      Set.of(
+          "having", "window", "order", "limit", "offset", "fetch", "union", "intersect", "except");
+
+  private final String sql;
+  private final Predicate<String> isValidSql;
+  private final List<SqlToken> tokens;
+  private final Map<Integer, Integer> tokenIndexesByByteOffset = new HashMap<>();
+  private final Set<Integer> variableTokenIndexes = new HashSet<>();
+
+  /**
+   * A query around a node.
+   *
+   * @param visibleEntryCount how many of its first range table entries the node can reference
+   * @param sublink the innermost sublink of {@code query} that contains the node
+   */
+  private record QueryLevel(
+      TreeNode query,
+      int visibleEntryCount,
+      @Nullable TreeNode sublink,
+      @Nullable QueryLevel parent) {
+    QueryLevel(TreeNode query, @Nullable QueryLevel parent) {
+      this(query, query.getNodes("rtable").size(), null, parent);
+    }
+
+    QueryLevel getAncestor(int levelCount) {
+      return levelCount == 0 ? this : Objects.requireNonNull(parent).getAncestor(levelCount - 1);
+    }
+
+    TreeNode getEntry(int number) {
+      return query.getNodes("rtable").get(number - 1);
+    }
+  }
+
+  private record ScopedNode(TreeNode node, QueryLevel level) {}
+
+  private ColumnBindingCheck(String sql, Predicate<String> isValidSql) {
+    this.sql = sql;
+    this.isValidSql = isValidSql;
+    String terminatedSql = sql + "\n;";
+    tokens = SqlLexer.tokenizeSql(terminatedSql);
+    int byteOffset = 0;
+    for (int index = 0; index < tokens.size(); index++) {
+      int start = index == 0 ? 0 : tokens.get(index - 1).start();
+      byteOffset += Utf8.encodedLength(terminatedSql.substring(start, tokens.get(index).start()));
+      tokenIndexesByByteOffset.put(byteOffset, index);
+    }
+  }
+
+  /**
+   * Throws 42703 or 42P17 with the change that {@code sql} needs.
+   *
+   * @param nodeText the tree of {@code sql}, with locations
+   * @param isValidSql tests whether PostgreSQL accepts a variant of {@code sql}
+   */
+  public static void checkQuery(String sql, String nodeText, Predicate<String> isValidSql) {
+    var check = new ColumnBindingCheck(sql, isValidSql);
+    // TreeReader omits the field "location".
+    var root = (TreeNode) new TreeReader(nodeText.replace(" :location ", " :offset ")).readTree();
+    List<ScopedNode> nodes = listNodes(root);
+    nodes.stream()
+        .filter(scoped -> scoped.node().hasTag("VAR"))
+        .forEach(scoped -> check.variableTokenIndexes.add(check.findTokenIndex(scoped.node())));
+    for (ScopedNode scoped : nodes) {
+      TreeNode node = scoped.node();
+      switch (node.tag()) {
+        case "VAR" -> check.checkVariable(node, scoped.level());
+        case "JOINEXPR" -> check.checkJoin(node, scoped.level());
+        case "QUERY" -> {
+          check.checkAliasLists(scoped.level());
+          check.checkKeysOfWildcard(scoped.level());
+          check.checkGroupAliases(scoped.level());
+        }
+        default -> {}
+      }
+    }
+  }
+
+  /** Does not recurse into nodes, because a UNION nests its branches. */
+  private static List<ScopedNode> listNodes(TreeNode root) {
+    List<ScopedNode> nodes = new ArrayList<>();
+    Deque<ScopedNode> queue = new ArrayDeque<>();
+    queue.add(new ScopedNode(root, new QueryLevel(root, null)));
+    while (!queue.isEmpty()) {
+      ScopedNode scoped = queue.remove();
+      nodes.add(scoped);
+      TreeNode node = scoped.node();
+      QueryLevel level = scoped.level();
+      if (node.hasTag("SUBLINK")) {
+        level = new QueryLevel(level.query(), level.visibleEntryCount(), node, level.parent());
+      }
+      for (String field : node.fields().keySet().stream().sorted().toList()) {
+        if (field.equals("rtable") || field.equals("cteList")) {
+          List<TreeNode> entries = node.getNodes(field);
+          for (int index = 0; index < entries.size(); index++) {
+            TreeNode entry = entries.get(index);
+            boolean isLateral =
+                field.equals("rtable") && (entry.isTrue("lateral") || !entry.hasField("subquery"));
+            enqueueNodes(
+                entry, new QueryLevel(node, isLateral ? index : 0, null, level.parent()), queue);
+          }
+        } else if (!field.equals("targetList") || !node.hasField("setOperations")) {
+          // The targets of a set operation have the locations of its first branch's targets.
+          enqueueNodes(node.fields().get(field), level, queue);
+        }
+      }
+    }
+    return nodes;
+  }
+
+  private static void enqueueNodes(
+      @Nullable Object value, QueryLevel level, Deque<ScopedNode> queue) {
+    if (value instanceof TreeNode node) {
+      queue.add(new ScopedNode(node, node.hasTag("QUERY") ? new QueryLevel(node, level) : level));
+    } else if (value instanceof List<?> elements) {
+      elements.forEach(element -> enqueueNodes(element, level, queue));
+    }
+  }
+
+  private void checkVariable(TreeNode variable, QueryLevel level) {
+    int levelCount = variable.getInt("varlevelsup");
+    QueryLevel owner = level.getAncestor(levelCount);
+    TreeNode entry = owner.getEntry(variable.getInt("varno"));
+    String columnName = getColumnName(variable, level);
+    int index =
+        entry.getInt("rtekind") == GROUP && levelCount > 0
+            ? findGroupedReference(columnName, owner)
+            : findTokenIndex(variable);
+    if (index < 0 || isWildcard(index)) {
+      return;
+    }
+    String name = tokens.get(index).value();
+    String alias = entry.getNode("eref").getString("aliasname");
+    boolean isQualified = tokens.get(index + 1).matches(".");
+    boolean isWholeRow =
+        variable.getInt("varattno") == 0
+            || (!isQualified && name.equals(alias) && !name.equals(columnName));
+    if (isWholeRow && hasMutableScope(level, Integer.MAX_VALUE)) {
+      throw new QueryException(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" does not exist; a configured view must write a whole row as %s.*"
+              .formatted(tokens.get(findLastNamePart(index)).value(), alias));
+    }
+    if (!isQualified && hasMutableScope(level, levelCount)) {
+      throw new QueryException(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" does not exist in the tables of its subquery; a configured view must qualify a column of an outer query"
+              .formatted(name));
+    }
+  }
+
+  /**
+   * PostgreSQL 18 drops the location of a reference to a grouped column. Returns the index of an
+   * unqualified {@code name} in the sublink that is the location of no variable, or -1.
+   */
+  private int findGroupedReference(String name, QueryLevel owner) {
+    int depth = 0;
+    int start = owner.sublink() == null ? -1 : findTokenIndex(owner.sublink());
+    for (int index = Math.max(start, 1); index < tokens.size() - 1; index++) {
+      SqlToken token = tokens.get(index);
+      depth += token.getDepthChange();
+      if (start >= 0 && depth == 0 && token.matches(")")) {
+        break;
+      }
+      if (depth > 0
+          && token.isIdentifier()
+          && token.value().equals(name)
+          && !variableTokenIndexes.contains(index)
+          && !matchesAny(index - 1, ".", "as")
+          && !matchesAny(index + 1, ".", "(")) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  private void checkJoin(TreeNode join, QueryLevel level) {
+    if (join.isTrue("isNatural") && hasMutableInput(join, level)) {
+      throw new QueryException(
+          INVALID_OBJECT_DEFINITION,
+          "NATURAL JOIN depends on all columns of its tables; a configured view must use USING or ON");
+    }
+  }
+
+  private boolean hasMutableInput(TreeNode item, QueryLevel level) {
+    return item.hasTag("JOINEXPR")
+        ? hasMutableInput(item.getNode("rarg"), level)
+            || hasMutableInput(item.getNode("larg"), level)
+        : hasMutableColumns(level.getEntry(item.getInt("rtindex")), level);
+  }
+
+  private void checkAliasLists(QueryLevel level) {
+    for (TreeNode entry : level.query().getNodes("rtable")) {
+      TreeNode alias = entry.findNode("alias");
+      if (alias != null
+          && alias.hasField("colnames")
+          && (entry.getInt("rtekind") == JOIN
+              ? hasMutableScope(level, 1)
+              : hasMutableColumns(entry, level))) {
+        throw createAliasListError(alias.getString("aliasname"));
+      }
+    }
+    for (TreeNode table : level.query().getNodes("cteList")) {
+      if (table.hasField("aliascolnames") && hasMutableOutput(table.getNode("ctequery"), level)) {
+        throw createAliasListError(table.getString("ctename"));
+      }
+    }
+  }
+
+  private static QueryException createAliasListError(String alias) {
+    return new QueryException(
+        INVALID_OBJECT_DEFINITION,
+        "the column aliases of \"%s\" depend on the order of a table's columns; a configured view must select those by name"
+            .formatted(alias));
+  }
+
+  /** A wildcard supplies output columns, which keys can reference by name or position. */
+  private void checkKeysOfWildcard(QueryLevel level) {
+    List<TreeNode> targets = level.query().getNodes("targetList");
+    int wildcardIndex = findMutableWildcard(level);
+    if (wildcardIndex < 0) {
+      return;
+    }
+    List<Integer> sortKeys = new ArrayList<>();
+    listClauseKeys("order", "by").forEach(sortKeys::addAll);
+    listClauseKeys("distinct", "on").forEach(sortKeys::addAll);
+    List<Integer> allKeys = new ArrayList<>(sortKeys);
+    listClauseKeys("group", "by").forEach(allKeys::addAll);
+    for (TreeNode target : targets) {
+      boolean isSortKey =
+          isKey(target, level, "sortClause")
+              || (level.query().isTrue("hasDistinctOn") && isKey(target, level, "distinctClause"));
+      String position = target.getString("resno");
+      if ((isSortKey || isKey(target, level, "groupClause"))
+          && target.getInt("resno") > wildcardIndex
+          && !target.isTrue("resjunk")
+          && !selectTokens(allKeys, position).isEmpty()) {
+        throw new QueryException(
+            INVALID_OBJECT_DEFINITION,
+            "position %s depends on the columns of *; a configured view must name that key"
+                .formatted(position));
+      }
+      String name = getColumnName(target.getNode("expr"), level);
+      if (isSortKey
+          && !selectTokens(sortKeys, name).isEmpty()
+          && targets.stream().noneMatch(other -> name.equals(other.findString("resname")))) {
+        throw new QueryException(
+            SqlState.UNDEFINED_COLUMN,
+            "column \"%s\" does not exist in a select list with *; a configured view must qualify that sort key"
+                .formatted(name));
+      }
+    }
+  }
+
+  /**
+   * GROUP BY prefers an input column to an output alias. That is harmless if the query is invalid
+   * unless it groups by the alias's expression.
+   */
+  private void checkGroupAliases(QueryLevel level) {
+    for (TreeNode target : level.query().getNodes("targetList")) {
+      String name = target.findString("resname");
+      if (name == null
+          || !isKey(target, level, "groupClause")
+          || !hasMutableScope(level, 1)
+          || level.query().getNodes("rtable").stream()
+              .filter(entry -> entry.getInt("rtekind") != GROUP)
+              .anyMatch(entry -> entry.getNode("eref").getStrings("colnames").contains(name))) {
+        continue;
+      }
+      for (List<Integer> keys : listClauseKeys("group", "by")) {
+        var variant = new StringBuilder(sql);
+        selectTokens(keys, name).reversed().stream()
+            .filter(index -> !variableTokenIndexes.contains(index))
+            .map(tokens::get)
+            .forEachOrdered(token -> variant.replace(token.start(), token.end(), "(NULL::int)"));
+        if (!sql.contentEquals(variant) && isValidSql.test(variant.toString())) {
+          throw new QueryException(
+              SqlState.UNDEFINED_COLUMN,
+              "column \"%s\" of GROUP BY does not exist; a configured view must reference that output column by its position"
+                  .formatted(name));
+        }
+      }
+    }
+  }
+
+  private static boolean isKey(TreeNode target, QueryLevel level, String clauseField) {
+    return level.query().getNodes(clauseField).stream()
+        .anyMatch(key -> key.getInt("tleSortGroupRef") == target.getInt("ressortgroupref"));
+  }
+
+  private List<Integer> selectTokens(List<Integer> indexes, String value) {
+    return indexes.stream().filter(index -> tokens.get(index).value().equals(value)).toList();
+  }
+
+  /** Returns, for each such clause, the indexes of the list elements that are a single token. */
+  private List<List<Integer>> listClauseKeys(String firstKeyword, String secondKeyword) {
+    List<List<Integer>> clauses = new ArrayList<>();
+    for (int start = 2; start < tokens.size(); start++) {
+      if (!matchesAny(start - 2, firstKeyword) || !matchesAny(start - 1, secondKeyword)) {
+        continue;
+      }
+      List<Integer> keys = new ArrayList<>();
+      int minDepth = secondKeyword.equals("on") ? 1 : 0;
+      int depth = 0;
+      for (int index = start; index < tokens.size() - 1; index++) {
+        SqlToken token = tokens.get(index);
+        depth += token.getDepthChange();
+        if (depth < minDepth
+            || (depth == 0
+                && !matchesAny(index - 1, ".")
+                && CLAUSE_TERMINATORS.stream().anyMatch(token::matches))) {
+          break;
+        }
+        if ((token.isIdentifier() || token.kind() == SqlToken.Kind.NUMBER)
+            && matchesAny(index - 1, "by", "all", "distinct", ",", "(")
+            && (tokens.get(index + 1).isIdentifier() || matchesAny(index + 1, ",", ")", ";"))) {
+          keys.add(index);
+        }
+      }
+      clauses.add(keys);
+    }
+    return clauses;
+  }
+
+  /** Returns whether DDL can add a name to one of the {@code levelCount} innermost levels. */
+  private boolean hasMutableScope(@Nullable QueryLevel level, int levelCount) {
+    return level != null
+        && levelCount > 0
+        && (level.query().getNodes("rtable").stream()
+                .limit(level.visibleEntryCount())
+                .anyMatch(entry -> hasMutableColumns(entry, level))
+            || hasMutableScope(level.parent(), levelCount - 1));
+  }
+
+  /** Returns whether DDL can change the column names of {@code entry}; false for a join. */
+  private boolean hasMutableColumns(TreeNode entry, QueryLevel level) {
+    return switch (entry.getInt("rtekind")) {
+      case RELATION -> entry.getOid("relid") >= FIRST_USER_OID;
+      case SUBQUERY -> hasMutableOutput(entry.getNode("subquery"), level);
+      case FUNCTION ->
+          entry.getNodes("functions").stream()
+              .filter(function -> function.getInt("funccolcount") > 1)
+              .map(function -> function.getNode("funcexpr"))
+              .anyMatch(call ->
+                  !call.hasTag("FUNCEXPR") || call.getOid("funcresulttype") >= FIRST_USER_OID);
+      case COMMON_TABLE -> {
+        QueryLevel owner = level.getAncestor(entry.getInt("ctelevelsup"));
+        yield owner.query().getNodes("cteList").stream()
+            .filter(table -> table.getString("ctename").equals(entry.getString("ctename")))
+            .anyMatch(table -> hasMutableOutput(table.getNode("ctequery"), owner));
+      }
+      default -> false;
+    };
+  }
+
+  private boolean hasMutableOutput(TreeNode query, QueryLevel parent) {
+    return findMutableWildcard(new QueryLevel(query, parent)) >= 0;
+  }
+
+  /** Returns the index of the first target from a wildcard over mutable columns, or -1. */
+  private int findMutableWildcard(QueryLevel level) {
+    if (level.query().hasField("setOperations")) {
+      return findMutableWildcard(new QueryLevel(level.getEntry(1).getNode("subquery"), level));
+    }
+    List<TreeNode> targets = level.query().getNodes("targetList");
+    Set<List<Integer>> visitedEntries = new HashSet<>();
+    for (int index = 0; index < targets.size(); index++) {
+      TreeNode value = targets.get(index).getNode("expr");
+      if (value.hasTag("FIELDSELECT") && hasFieldWildcard()) {
+        return index;
+      }
+      // The variables of TABLE have no location.
+      if (value.hasTag("VAR") && (findTokenIndex(value) < 0 || isWildcard(findTokenIndex(value)))) {
+        QueryLevel owner = level.getAncestor(value.getInt("varlevelsup"));
+        if (visitedEntries.add(List.of(value.getInt("varlevelsup"), value.getInt("varno")))
+            && hasMutableColumns(owner.getEntry(value.getInt("varno")), owner)) {
+          return index;
+        }
+      }
+    }
+    return -1;
+  }
+
+  private boolean hasFieldWildcard() {
+    return IntStream.range(2, tokens.size())
+        .anyMatch(index ->
+            matchesAny(index, "*")
+                && matchesAny(index - 1, ".")
+                && matchesAny(index - 2, ")", "]"));
+  }
+
+  /** Returns the empty string unless {@code value} is a column. */
+  private static String getColumnName(TreeNode value, QueryLevel level) {
+    if (!value.hasTag("VAR") || value.getInt("varattno") <= 0) {
+      return "";
+    }
+    QueryLevel owner = level.getAncestor(value.getInt("varlevelsup"));
+    TreeNode entry = owner.getEntry(value.getInt("varno"));
+    int index = value.getInt("varattno") - 1;
+    return entry.getInt("rtekind") == GROUP
+        ? getColumnName(entry.getNodes("groupexprs").get(index), owner)
+        : entry.getNode("eref").getStrings("colnames").get(index);
+  }
+
+  /** Returns -1 if {@code node} has no location. */
+  private int findTokenIndex(TreeNode node) {
+    return tokenIndexesByByteOffset.getOrDefault(node.getInt("offset"), -1);
+  }
+
+  private int findLastNamePart(int index) {
+    return matchesAny(index + 1, ".") ? findLastNamePart(index + 2) : index;
+  }
+
+  private boolean isWildcard(int index) {
+    return matchesAny(findLastNamePart(index), "*");
+  }
+
+  private boolean matchesAny(int index, String... texts) {
+    return Stream.of(texts).anyMatch(tokens.get(index)::matches);
+  }
+}

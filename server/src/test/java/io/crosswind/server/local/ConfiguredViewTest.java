@@ -1,0 +1,219 @@
+package io.crosswind.server.local;
+
+import static io.crosswind.server.local.LocalFixtures.SETTINGS;
+import static io.crosswind.server.local.LocalFixtures.createTable;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import com.google.common.collect.ImmutableMap;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.server.query.QueryContext;
+import io.crosswind.server.query.ViewDefinition;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Checks that a configured view fails instead of changing its meaning. */
+class ConfiguredViewTest {
+  private static final String AVAILABLE = "available";
+  private static final String FILTER_SQL =
+      "SELECT note FROM orders WHERE customer IN (SELECT customer FROM %s)";
+  private static final Catalog CATALOG =
+      createCatalog("id integer", "customer integer", "day date", "c text", "to_json json");
+  private static final Catalog MIGRATED_CATALOG = createCatalog("id integer", "renamed integer");
+
+  /** PostgreSQL accepts each query under both catalogs, with different meanings. */
+  private static final String REBOUND_QUERIES =
+      """
+      SELECT note FROM orders WHERE customer IN (SELECT customer FROM consents)
+      SELECT 'äö€😀' AS "a b" FROM orders WHERE customer IN (SELECT "customer" FROM consents); -- end
+      SELECT note FROM orders o WHERE EXISTS (SELECT FROM consents WHERE customer = o.customer)
+      SELECT note FROM orders o WHERE customer IN (SELECT customer FROM consents o)
+      SELECT note FROM orders WHERE customer IN (SELECT customer FROM (TABLE consents) s)
+      SELECT note FROM orders WHERE customer IN (SELECT (SELECT customer) FROM consents)
+      SELECT note FROM orders WHERE customer IN (SELECT n FROM consents, abs(customer) n)
+      SELECT note FROM orders WHERE customer IN (SELECT customer FROM consents GROUP BY 1)
+      WITH s AS (SELECT * FROM consents UNION ALL TABLE consents) SELECT note FROM orders WHERE customer IN (SELECT customer FROM s)
+      SELECT note FROM orders o, LATERAL (SELECT FROM consents WHERE customer = o.customer) s
+      SELECT customer FROM orders GROUP BY 1 HAVING customer IN (SELECT customer FROM consents)
+      SELECT (SELECT max(customer) FROM consents) FROM orders
+      SELECT id FROM consents c WHERE c IS NOT NULL
+      SELECT note FROM orders c WHERE EXISTS (SELECT FROM consents WHERE c IS NOT NULL)
+      SELECT id FROM consents, unnest(ARRAY['x']) c (label) WHERE c = 'x'
+      SELECT s.to_json FROM consents s
+      SELECT 1 AS customer, count(*) FROM consents GROUP BY customer
+      SELECT id AS customer, count(*) FROM consents GROUP BY id, ROLLUP (customer)
+      SELECT s.* FROM consents s, orders ORDER BY day LIMIT 1
+      SELECT s.*, o.day AS ordered_on FROM consents s, orders o ORDER BY day DESC LIMIT 1
+      SELECT DISTINCT ON (customer) s.* FROM consents s, orders
+      """;
+
+  /** An added or dropped column would change the meaning of each query. */
+  private static final String REFUSED_QUERIES =
+      """
+      SELECT day FROM orders WHERE EXISTS (SELECT FROM consents s WHERE s.c = note)
+      SELECT note FROM orders NATURAL JOIN consents
+      SELECT note FROM (TABLE orders) o NATURAL LEFT JOIN (SELECT 1 AS customer) s
+      SELECT to_json(o) FROM orders o
+      SELECT (o).note FROM orders o
+      SELECT b FROM consents s (a, b)
+      SELECT b FROM (SELECT * FROM consents) s (a, b)
+      SELECT b FROM (orders JOIN consents USING (id)) s (a, b)
+      WITH s (a, b) AS (TABLE consents) SELECT b FROM s
+      SELECT * FROM consents ORDER BY 2 LIMIT 1
+      SELECT DISTINCT ON (2) * FROM consents
+      """;
+
+  private static final String STABLE_QUERIES =
+      """
+      TABLE orders
+      SELECT * FROM orders ORDER BY day LIMIT 1
+      SELECT note AS label, * FROM orders ORDER BY 1
+      SELECT s.* FROM consents s, orders o ORDER BY o.note
+      SELECT s.*, rank() OVER (ORDER BY note) FROM consents s, orders
+      SELECT note, c FROM orders FULL JOIN consents USING (customer) WHERE customer > 0
+      SELECT day FROM orders o WHERE EXISTS (SELECT FROM consents WHERE c = o.note)
+      SELECT day FROM orders WHERE EXISTS (SELECT FROM consents WHERE c = public.orders.note)
+      SELECT customer FROM orders o GROUP BY customer HAVING customer IN (SELECT id FROM consents WHERE customer = o.customer)
+      SELECT twice FROM orders, LATERAL (SELECT customer * 2 AS twice) s
+      SELECT (SELECT max(n) FROM generate_series(1, customer) n) FROM orders
+      SELECT (SELECT max(n + customer) FROM (SELECT id FROM consents) s (n)) FROM orders
+      SELECT word, n FROM orders, unnest(string_to_array(note, ' ')) WITH ORDINALITY w (word, n)
+      SELECT k FROM consents, json_each(to_json) e (k, v)
+      SELECT to_json(o.*), (o.*).note, COALESCE(o.*) AS o FROM orders o
+      SELECT * FROM (SELECT json_agg(s) FROM (SELECT id, note FROM orders) s) barrier OFFSET 0
+      SELECT extract(year FROM day) AS year, count(*) AS n FROM orders GROUP BY year ORDER BY n, 1
+      SELECT lower(note) AS label, day FROM orders GROUP BY GROUPING SETS ((label), (label, day))
+      SELECT count(*) FROM (SELECT lower(note) AS label FROM orders GROUP BY label, day) s GROUP BY label
+      SELECT 'eu' AS region, count(*) FROM orders GROUP BY 1
+      SELECT id FROM (SELECT id FROM orders) o NATURAL JOIN (SELECT id FROM consents) s
+      SELECT id AS n FROM orders UNION SELECT customer FROM consents ORDER BY 1
+      WITH RECURSIVE r (n) AS (SELECT id FROM orders UNION SELECT n + 1 FROM r WHERE n < 3) TABLE r
+      SELECT * FROM (VALUES (1, 2)) v (a, b) ORDER BY 1
+      VALUES (1), (2) ORDER BY 1
+      """;
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void columnChangeNeverRebindsAReference(boolean usesPostgres18) {
+    Path binaryDirectory =
+        usesPostgres18
+            ? Path.of(System.getProperty("crosswind.home"), ".tools/postgresql-18/bin")
+            : null;
+    try (var database =
+        LocalDatabase.start(
+            new LocalDatabase.Options(directory, binaryDirectory, 2, 1L << 30, "UTC"))) {
+      String refusal = ".* is unavailable: .*; a configured view must .*";
+      checkViews(database, CATALOG, STABLE_QUERIES, AVAILABLE);
+      checkViews(database, CATALOG, REBOUND_QUERIES, AVAILABLE);
+      checkViews(database, MIGRATED_CATALOG, REBOUND_QUERIES, refusal);
+      checkViews(database, CATALOG, REBOUND_QUERIES, AVAILABLE);
+      checkViews(database, CATALOG, REFUSED_QUERIES, refusal);
+    }
+  }
+
+  @Test
+  void nodeWithoutTheEarlierSchemaRefusesInstalledAndPinnedViews() {
+    try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
+      String sql = FILTER_SQL.formatted("consents");
+      database.installCatalog(MIGRATED_CATALOG, Map.of("granted", sql));
+
+      assertThat(describeView(database, "granted")).contains("must qualify");
+      assertThat(describeView(database, "pinned", new ViewDefinition("pinned", sql)))
+          .contains("must qualify");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "no earlier binding is recorded", withExceptions = AssertionError.class)
+  void renamedPrimaryKeyNeverBindsToAnOutputAlias() {
+    checkFailureAfterMigration("SELECT day AS id, count(*) FROM consents GROUP BY id");
+  }
+
+  @Test
+  @ExpectedToFail(value = "no earlier binding is recorded", withExceptions = AssertionError.class)
+  void columnNeverBindsToAnotherTableOfItsFromClause() {
+    checkFailureAfterMigration("SELECT c FROM consents, orders");
+  }
+
+  private void checkFailureAfterMigration(String sql) {
+    try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
+      database.installCatalog(CATALOG, Map.of("granted", sql));
+      database.installCatalog(
+          LocalFixtures.createCatalog(
+              List.of(),
+              createTable("public", "orders", "id integer", "c text"),
+              createTable("public", "consents", "renamed integer", "day date")),
+          Map.of("granted", sql));
+
+      assertThat(describeView(database, "granted")).contains("is unavailable");
+    }
+  }
+
+  @Test
+  void uncommittedViewNeverReplacesAnInput() {
+    try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
+      database.installCatalog(LocalFixtures.createCatalog(List.of()), Map.of());
+      List<ViewDefinition> pendingViews =
+          List.of(defineView(database, "consents"), defineView(database, "allowed"));
+      database.installCatalog(
+          CATALOG,
+          ImmutableMap.of(
+              "allowed",
+              "SELECT customer FROM consents",
+              "granted",
+              FILTER_SQL.formatted("allowed")));
+
+      for (ViewDefinition pending : pendingViews) {
+        assertThat(describeView(database, "granted", pending)).contains("is unavailable");
+      }
+      assertThat(describeView(database, "granted", defineView(database, "unrelated")))
+          .isEqualTo(AVAILABLE);
+    }
+  }
+
+  private static ViewDefinition defineView(LocalDatabase database, String name) {
+    return database.defineView(
+        name, List.of(), "SELECT 1 AS customer", SETTINGS, QueryContext.EMPTY);
+  }
+
+  private static void checkViews(
+      LocalDatabase database, Catalog catalog, String queries, String expectedPattern) {
+    Map<String, String> views = new LinkedHashMap<>();
+    queries.lines().forEach(sql -> views.put("v" + views.size(), sql));
+    database.installCatalog(catalog, views);
+    assertSoftly(softly ->
+        views.forEach((name, sql) ->
+            softly.assertThat(describeView(database, name)).as(sql).matches(expectedPattern)));
+  }
+
+  /** Returns {@link #AVAILABLE} or the error message. */
+  private static String describeView(
+      LocalDatabase database, String name, ViewDefinition... contextViews) {
+    var context =
+        new QueryContext(
+            List.of(contextViews), List.of(), List.of(), false, Map.of(), List.of(), false, false);
+    try {
+      var _ = database.analyzeQuery("TABLE " + name, List.of(), SETTINGS, "", context);
+      return AVAILABLE;
+    } catch (QueryException failure) {
+      return failure.getError().message();
+    }
+  }
+
+  private static Catalog createCatalog(String... consentColumns) {
+    return LocalFixtures.createCatalog(
+        List.of(),
+        createTable("public", "orders", "id integer", "customer integer", "day date", "note text"),
+        createTable("public", "consents", consentColumns));
+  }
+}
