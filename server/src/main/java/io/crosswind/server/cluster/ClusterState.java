@@ -90,6 +90,11 @@ final class ClusterState implements ReplicatedState {
         : Optional.empty();
   }
 
+  /** Returns the {@link System#nanoTime} at which this replica learned of an unfinished query. */
+  synchronized Optional<Long> findFirstSeenNanos(String id) {
+    return queries.findFirstSeenNanos(id);
+  }
+
   synchronized int countQueries() {
     return queries.countQueries();
   }

@@ -80,6 +80,10 @@ final class QueryTable {
   private final Map<String, Row> rows = new ConcurrentHashMap<>();
   private final Deque<String> orderedIds = new ArrayDeque<>();
   private final SequencedMap<String, LoggedQuery> unfinishedQueries = new LinkedHashMap<>();
+
+  /** When this process first stored each unfinished query. It is not replicated. */
+  private final Map<String, Long> firstSeenNanos = new HashMap<>();
+
   private final Map<IdempotencyKey, String> idsByKey = new ConcurrentHashMap<>();
   private final Map<String, Deque<String>> orderedIdsByUser = new HashMap<>();
   private LogUsage usage = new LogUsage();
@@ -121,6 +125,10 @@ final class QueryTable {
     return Optional.ofNullable(unfinishedQueries.get(id));
   }
 
+  Optional<Long> findFirstSeenNanos(String id) {
+    return Optional.ofNullable(firstSeenNanos.get(id));
+  }
+
   LogUsage getUsage() {
     return usage;
   }
@@ -150,6 +158,7 @@ final class QueryTable {
     Row row;
     if (query.isFinished()) {
       unfinishedQueries.remove(id);
+      firstSeenNanos.remove(id);
       row =
           new Finished(
               USER_NAMES.intern(query.getReport().formatOwnerKey()),
@@ -158,6 +167,7 @@ final class QueryTable {
               key.orElse(null));
     } else {
       unfinishedQueries.put(id, query);
+      firstSeenNanos.putIfAbsent(id, System.nanoTime());
       row = new Unfinished(query);
     }
     Row replaced = rows.put(id, row);
@@ -198,6 +208,7 @@ final class QueryTable {
     orderedIdsByUser.clear();
     usage = new LogUsage();
     unfinishedQueries.clear();
+    firstSeenNanos.clear();
     idsByKey.clear();
   }
 

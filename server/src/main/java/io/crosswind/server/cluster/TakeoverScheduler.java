@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,9 +37,6 @@ final class TakeoverScheduler {
   private final Set<String> deliveringIds = ConcurrentHashMap.newKeySet();
   private final Map<String, Integer> deliveredAttempts = new ConcurrentHashMap<>();
 
-  /** Bounds the age of each unfinished query, whatever its coordinator's wall clock showed. */
-  private Map<String, Long> firstSeenNanos = Map.of();
-
   TakeoverScheduler(
       Exchange exchange, GossipMembership membership, ClusterState state, LogService log) {
     this.exchange = exchange;
@@ -50,11 +46,6 @@ final class TakeoverScheduler {
   }
 
   void scheduleTakeovers() {
-    long nowNanos = System.nanoTime();
-    firstSeenNanos =
-        state.listUnfinishedQueries().stream()
-            .map(query -> query.getReport().id())
-            .collect(Collectors.toMap(id -> id, id -> firstSeenNanos.getOrDefault(id, nowNanos)));
     if (!membership.isViewComplete(LeaderTasks.STARTUP_TIMEOUT)) {
       return;
     }
@@ -90,17 +81,12 @@ final class TakeoverScheduler {
    */
   private boolean isOwnerAwaited(LoggedQuery query) {
     QueryReport report = query.getReport();
-    long ageMillis =
+    long workStartNanos =
         query.summary().isStored()
-            ? Math.max(
-                System.currentTimeMillis() - report.submittedEpochMs(),
-                TimeUnit.NANOSECONDS.toMillis(
-                    System.nanoTime()
-                        - firstSeenNanos.getOrDefault(report.id(), System.nanoTime())))
-            : Integer.MAX_VALUE;
+            ? state.findFirstSeenNanos(report.id()).orElseGet(System::nanoTime)
+            : System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(Integer.MAX_VALUE);
     return membership.getIncarnation(report.node()) == query.ownerIncarnation()
-        && membership.isWorthWaitingFor(
-            report.node(), System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis));
+        && membership.isWorthWaitingFor(report.node(), workStartNanos);
   }
 
   /** A new leader delivers every claim again, because its predecessor may have failed to. */

@@ -18,37 +18,7 @@ class TakeoverGraceTest {
   void coordinatorWhoseWallClockIsAheadKeepsItsGrace(@TempDir Path directory) throws Exception {
     try (var cluster =
         new TestCluster(directory, TestConfigs.createConfig(directory, 4, "sources: []\n"))) {
-      var report =
-          new QueryReport(
-              "q",
-              "analyst",
-              "SELECT 1",
-              System.currentTimeMillis() + 300_000,
-              QueryState.RUNNING,
-              "n3",
-              1,
-              5,
-              9,
-              null,
-              0,
-              null,
-              List.of(),
-              List.of(),
-              List.of(),
-              0,
-              List.of());
-      cluster
-          .getLog("n3")
-          .saveQuery(
-              new SavedQuery(
-                  report,
-                  SessionSettings.createDefault("UTC"),
-                  true,
-                  null,
-                  List.of(),
-                  List.of(),
-                  0))
-          .join();
+      saveQuery(cluster, "q", "n3", 300_000);
       // Work of over 2 s is awaited for 500 ms after its node has closed its connections.
       Thread.sleep(5_000);
       long closeNanos = System.nanoTime();
@@ -60,5 +30,58 @@ class TakeoverGraceTest {
       assertThat(Duration.ofNanos(System.nanoTime() - closeNanos))
           .isGreaterThan(Duration.ofMillis(500));
     }
+  }
+
+  @Test
+  void coordinatorWhoseWallClockIsBehindGetsNoExtraGrace(@TempDir Path directory) throws Exception {
+    try (var cluster =
+        new TestCluster(directory, TestConfigs.createConfig(directory, 4, "sources: []\n"))) {
+      saveQuery(cluster, "older", "n3", 0);
+      saveQuery(cluster, "newer", "n3", -300_000);
+      cluster.getNode("n3").exchange().close();
+
+      QueryLog log = cluster.getLog("n0");
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .pollInterval(Duration.ofMillis(10))
+          .until(() -> listTakenOverIds(log).contains("older"));
+      assertThat(listTakenOverIds(log)).contains("newer");
+    }
+  }
+
+  private static List<String> listTakenOverIds(QueryLog log) {
+    return log.listRecentReports(null, 10).stream()
+        .filter(report -> report.attempt() > 1)
+        .map(QueryReport::id)
+        .toList();
+  }
+
+  private static void saveQuery(
+      TestCluster cluster, String id, String node, long clockOffsetMillis) {
+    var report =
+        new QueryReport(
+            id,
+            "analyst",
+            "SELECT 1",
+            System.currentTimeMillis() + clockOffsetMillis,
+            QueryState.RUNNING,
+            node,
+            1,
+            5,
+            9,
+            null,
+            0,
+            null,
+            List.of(),
+            List.of(),
+            List.of(),
+            0,
+            List.of());
+    cluster
+        .getLog(node)
+        .saveQuery(
+            new SavedQuery(
+                report, SessionSettings.createDefault("UTC"), true, null, List.of(), List.of(), 0))
+        .join();
   }
 }
