@@ -424,6 +424,33 @@ class SourceGatewayTest {
     }
   }
 
+  /** A cancellation has the SQLSTATE of a timeout. The statement's timeout is 600 s. */
+  @ParameterizedTest
+  @CsvSource({"0, PERMANENT", "700, TRANSIENT"})
+  void cancellationIsTransientOnlyIfTheServersClockSteppedPastTheTimeout(
+      int stepSeconds, Kind expectedKind) {
+    try (SnapshotLease lease = gateway.openSnapshot()) {
+      var error = startTask(() -> getError(lease, "SELECT pg_sleep(600)"));
+      waitUntil(() -> server.queryLong(SESSION_COUNT_SQL + " AND wait_event = 'PgSleep'") == 1);
+      executeScript(
+          """
+          ALTER FUNCTION clock_timestamp RENAME TO real_clock_timestamp;
+          CREATE FUNCTION pg_catalog.clock_timestamp() RETURNS timestamptz
+          RETURN real_clock_timestamp() + interval '%d s'\
+          """
+              .formatted(stepSeconds));
+      try {
+        executeScript(
+            "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'PgSleep'");
+        assertThat(error.join().sqlState()).isEqualTo("57014");
+        assertThat(error.join().kind()).isEqualTo(expectedKind);
+      } finally {
+        executeScript(
+            "DROP FUNCTION clock_timestamp; ALTER FUNCTION real_clock_timestamp RENAME TO clock_timestamp");
+      }
+    }
+  }
+
   @Test
   void abortsAStatementWhoseLockBlocksAnotherSession() {
     try (SnapshotLease lease = gateway.openSnapshot()) {

@@ -2,6 +2,7 @@ package io.crosswind.server.source.postgresql;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.AtomicDouble;
 import io.crosswind.planner.cost.ResultFormat;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -36,6 +37,7 @@ final class StatementPipeline implements AutoCloseable {
   private static final String BEGIN_SQL = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
   private static final String GATE_SQL = "SELECT pg_advisory_xact_lock_shared($1::int, $2::int)";
   private static final String REPORT_SQL = "SELECT " + SnapshotExporter.REPORT_COLUMNS;
+  private static final String CLOCK_SQL = "SELECT extract(epoch FROM clock_timestamp()) AS t";
   private static final String SAVEPOINT_SQL = "SAVEPOINT stage";
   private static final String ROLLBACK_SQL = "ROLLBACK TO " + SAVEPOINT_SQL;
   private static final String PORTAL_NAME = "stage";
@@ -176,9 +178,39 @@ final class StatementPipeline implements AutoCloseable {
       worker.executePipeline(commands);
     } catch (QueryException failure) {
       tableCheck.throwIfFailed();
+      if (failure.getError().sqlState().equals(SqlState.QUERY_CANCELED)) {
+        worker.throwIfAborted();
+        throwIfClockStepped(worker, failure);
+      }
       throw failure;
     }
     tableCheck.throwIfFailed();
+  }
+
+  /**
+   * The server measures {@code statement_timeout} on its wall clock. Makes {@code failure}
+   * transient if the timeout has passed on that clock, but not on this node's monotonic clock.
+   */
+  private void throwIfClockStepped(WorkerLease worker, QueryException failure) {
+    double timeoutSeconds = statement.timeoutMillis() / 1e3;
+    if (settingsClockSeconds == 0 || worker.getAgeNanos() / 1e9 >= timeoutSeconds) {
+      return;
+    }
+    var clockSeconds = new AtomicDouble();
+    session.executeOnControl(
+        List.of(
+            Command.of(CLOCK_SQL)
+                .withResultListener(result -> clockSeconds.set(result.getFirstRow().getDouble(0)))),
+        cancellation);
+    double elapsedSeconds = clockSeconds.get() - settingsClockSeconds;
+    if (elapsedSeconds >= Math.max(timeoutSeconds, worker.getAgeNanos() / 1e9)) {
+      throw new QueryException(
+          SourceErrors.createTransientError(
+              SqlState.QUERY_CANCELED,
+              "a forward step of the server's clock triggered statement_timeout before %d ms had passed"
+                  .formatted(statement.timeoutMillis())),
+          failure);
+    }
   }
 
   private List<Command> createBeginCommands() {
