@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedResultStore.class);
   private static final Pattern CURSOR_PATTERN = Pattern.compile("[0-9]{1,9}");
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration TOMBSTONE_LOOKUP_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(10);
 
@@ -48,6 +50,9 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
 
   private record ReadResponse(Optional<ResultFile.Excerpt> excerpt, boolean hasExpired) {}
 
+  /** Asks whether the receiver has reported result {@code name} to a client as expired. */
+  private record TombstoneLookup(String name) {}
+
   private final Exchange exchange;
   private final Membership membership;
   private final ResultDirectory directory;
@@ -55,6 +60,13 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
   private final ResultRepairer repairer;
   private final Cache<String, Boolean> expiredNames =
       CacheBuilder.newBuilder().expireAfterWrite(EXPIRED_NAME_RETENTION).build();
+
+  /**
+   * The results that this node has reported to a client as expired. No copy may be served again.
+   */
+  private final Cache<String, Boolean> tombstones =
+      CacheBuilder.newBuilder().expireAfterWrite(EXPIRED_NAME_RETENTION).build();
+
   private final List<PeriodicTask> tasks;
   private volatile Predicate<String> isQueryFinished = _ -> false;
   private volatile Duration queryTimeout = Duration.ZERO;
@@ -73,6 +85,7 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
     replicator = new ResultReplicator(directory, exchange, membership);
     repairer = new ResultRepairer(directory, replicator, exchange, membership);
     exchange.registerCallHandler(Read.class, (_, read) -> readLocalPage(read));
+    exchange.registerCallHandler(TombstoneLookup.class, (_, lookup) -> hasTombstone(lookup.name()));
     var repair =
         new PeriodicTask(
             "result-repair",
@@ -148,6 +161,9 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
         new Read(
             ResultDirectory.formatName(queryId, attempt),
             cursor == null ? 0 : Integer.parseInt(cursor));
+    if (hasTombstone(read.name())) {
+      return Optional.empty();
+    }
     Set<String> silentNodes =
         new TreeSet<>(membership.listNodes().stream().map(NodeConfig::id).toList());
     // A repair may have put a copy on any node, so the others are asked after the holders.
@@ -180,7 +196,9 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
         return response.excerpt().map(excerpt -> decodePage(excerpt, read.pageIndex()));
       }
     }
-    if (!hasExpired && !silentNodes.isEmpty()) {
+    if (hasExpired) {
+      tombstones.put(read.name(), true);
+    } else if (!silentNodes.isEmpty()) {
       throw new QueryException(
           QueryError.ofRefusal(
               SqlState.CANNOT_CONNECT_NOW,
@@ -195,7 +213,34 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
     tasks.forEach(PeriodicTask::close);
   }
 
+  private boolean hasTombstone(String name) {
+    return tombstones.asMap().containsKey(name);
+  }
+
+  /**
+   * A peer that does not answer counts as having no tombstone, so that the result stays readable.
+   */
+  private boolean hasPeerTombstone(String name) {
+    List<CompletableFuture<Boolean>> responses =
+        replicator.listPeers().stream()
+            .filter(membership::isAlive)
+            .map(node ->
+                exchange
+                    .call(node, new TombstoneLookup(name), Boolean.class, TOMBSTONE_LOOKUP_TIMEOUT)
+                    .exceptionally(_ -> false))
+            .toList();
+    return responses.stream().anyMatch(CompletableFuture::join);
+  }
+
   private ReadResponse readLocalPage(Read read) {
+    if (isExpired(read.name())
+        || hasTombstone(read.name())
+        || (directory.needsExpiryCheck(read.name()) && hasPeerTombstone(read.name()))) {
+      // A restart could renew the file, so it is deleted before the response.
+      expireResult(read.name());
+      return new ReadResponse(Optional.empty(), true);
+    }
+    directory.markExpiryChecked(read.name());
     if (directory.findAge(read.name()).filter(age -> age.compareTo(retention) <= 0).isPresent()) {
       try {
         return new ReadResponse(
@@ -237,13 +282,17 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
     }
     for (String name : directory.listNames()) {
       if (isExpired(name)) {
-        expiredNames.put(name, true);
-        try {
-          directory.deleteResult(name);
-        } catch (IOException failure) {
-          LOGGER.warn("cannot delete the expired result {}", name, failure);
-        }
+        expireResult(name);
       }
+    }
+  }
+
+  private void expireResult(String name) {
+    expiredNames.put(name, true);
+    try {
+      directory.deleteResult(name);
+    } catch (IOException failure) {
+      LOGGER.warn("cannot delete the expired result {}", name, failure);
     }
   }
 
