@@ -85,6 +85,19 @@ public record LinkState(
     return new LinkState(true, roundTripSeconds, bytesPerSecond, bytesPerSecond, 0, 0, 0.1);
   }
 
+  public LinkState withSaturatedRate(double newBytesPerSecond) {
+    return new LinkState(
+        isUp,
+        roundTripSeconds,
+        bytesPerSecond,
+        initialBytesPerSecond,
+        lossRate,
+        queuedByteCount,
+        logDeviation,
+        isPaced,
+        newBytesPerSecond);
+  }
+
   /** Returns this state with its rates capped at {@code saturatedBytesPerSecond}, if known. */
   public LinkState limitToSaturatedRate() {
     return saturatedBytesPerSecond == 0

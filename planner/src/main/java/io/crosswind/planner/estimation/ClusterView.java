@@ -28,6 +28,9 @@ public final class ClusterView {
    */
   private static final double MAX_BACKLOG_AGE_SECONDS = 30;
 
+  /** Covers a gateway's failover, and the first measurement of the new path under load. */
+  private static final double MAX_INHERITED_RATE_AGE_SECONDS = 15;
+
   private static final LoadState UNMEASURED_LOAD = LoadState.of(1, 4, 1);
   private static final LinkState UNMEASURED_PATH = LinkState.of(0.002, 1e8);
 
@@ -43,6 +46,7 @@ public final class ClusterView {
   private final Map<String, Map<String, LinkReport>> links = new HashMap<>();
   private final Map<ServerKey, ServerReport> servers = new HashMap<>();
   private final Map<String, Double> updateSecondsByNode = new HashMap<>();
+  private final Map<String, String> knownRegionsByNode = new HashMap<>();
   private final ReservationLedger reservations = new ReservationLedger();
 
   public ReservationLedger getReservations() {
@@ -104,6 +108,9 @@ public final class ClusterView {
     });
     links.forEach((fromNode, outgoingLinks) ->
         outgoingLinks.forEach((toNode, report) -> state.addLink(fromNode, toNode, report.link())));
+    knownRegionsByNode.putAll(regionsByNode);
+    Set<String> unavailableNodes = new HashSet<>(knownRegionsByNode.keySet());
+    unavailableNodes.removeAll(regionsByNode.keySet());
     Set<String> usableSources = new HashSet<>();
     for (ServerPlacement placement : placements) {
       if (isUsable(placement.site())) {
@@ -118,7 +125,7 @@ public final class ClusterView {
             site,
             placement.region(),
             adjustLoad(nowSeconds, site, UNMEASURED_LOAD, isLoadIgnored),
-            UNMEASURED_PATH);
+            inheritLinkRate(nowSeconds, placement, UNMEASURED_PATH, unavailableNodes));
       } else if (isUsable(site)
           || (!usableSources.contains(site.source()) && !received.report().isLagging())) {
         LoadState load =
@@ -127,10 +134,34 @@ public final class ClusterView {
             site,
             placement.region(),
             adjustLoad(nowSeconds, site, load, isLoadIgnored),
-            received.report().path());
+            inheritLinkRate(nowSeconds, placement, received.report().path(), unavailableNodes));
       }
     }
     return state;
+  }
+
+  /**
+   * After a failover to another region, no transfer has measured {@code path}. Its saturated rate
+   * is then the highest that the {@code unavailableNodes} of the server's region last reported for
+   * their links to the new gateway.
+   */
+  private LinkState inheritLinkRate(
+      double nowSeconds, ServerPlacement placement, LinkState path, Set<String> unavailableNodes) {
+    String gateway = placement.site().node();
+    if (path.saturatedBytesPerSecond() > 0
+        || placement.region().equals(knownRegionsByNode.get(gateway))) {
+      return path;
+    }
+    return unavailableNodes.stream()
+        .filter(node -> placement.region().equals(knownRegionsByNode.get(node)))
+        .flatMap(node -> findLink(node, gateway).stream())
+        .filter(received -> nowSeconds - received.receiveSeconds() < MAX_INHERITED_RATE_AGE_SECONDS)
+        .map(received -> received.report().link())
+        .filter(LinkState::isUp)
+        .map(LinkState::bytesPerSecond)
+        .max(Double::compare)
+        .map(path::withSaturatedRate)
+        .orElse(path);
   }
 
   private boolean isUsable(Site.Server site) {

@@ -32,6 +32,21 @@ class ClusterViewTest {
   }
 
   @Test
+  void pathToANewGatewayInheritsTheLinkRateOfTheFailedOne() {
+    view.applyReports(0, "eu", List.of(new Report.LinkReport("us", LinkState.of(0.1, 5e5), 0, 0)));
+    assertThat(getRemotePathRate(0, Map.of("eu", "eu", "us", "us"))).isEqualTo(1e8);
+
+    Map<String, String> survivingNodes = Map.of("us", "us");
+    assertThat(getRemotePathRate(3, survivingNodes)).isEqualTo(5e5);
+    view.applyReports(4, "us", List.of(createReport(PRIMARY, 1, UP, false)));
+    assertThat(getRemotePathRate(4, survivingNodes)).isEqualTo(5e5);
+    view.applyReports(5, "us", List.of(createReport(PRIMARY, 1, UP.withSaturatedRate(2e6), false)));
+    assertThat(getRemotePathRate(5, survivingNodes)).isEqualTo(2e6);
+    view.applyReports(16, "us", List.of(createReport(PRIMARY, 1, UP, false)));
+    assertThat(getRemotePathRate(16, survivingNodes)).isEqualTo(1e8);
+  }
+
+  @Test
   void chargesReservationUntilReportsCanIncludeIt() {
     var work = new WorkEstimate.Work(1, 1, 0.5);
     Stage stage =
@@ -81,6 +96,13 @@ class ClusterViewTest {
       Site.Server site, double slowdown, LinkState path, boolean isLagging) {
     return new Report.ServerReport(
         site.server(), LoadState.of(1, 4, slowdown), path, isLagging, 1, 0, 0, 0, 1);
+  }
+
+  private double getRemotePathRate(double nowSeconds, Map<String, String> regionsByNode) {
+    var placement = new ServerPlacement(new Site.Server("orders", "orders", "us", 0), "eu");
+    ClusterState state =
+        view.buildState(nowSeconds, regionsByNode, List.of(placement), false).build();
+    return state.servers().get("orders").path().limitToSaturatedRate().bytesPerSecond();
   }
 
   private LoadState getPrimaryLoad(double nowSeconds, boolean isLoadIgnored) {
