@@ -36,6 +36,8 @@ class TakeoverGraceTest {
   void coordinatorWhoseWallClockIsBehindGetsNoExtraGrace(@TempDir Path directory) throws Exception {
     try (var cluster =
         new TestCluster(directory, TestConfigs.createConfig(directory, 4, "sources: []\n"))) {
+      // A leader that has just started delays every takeover.
+      Thread.sleep(LeaderTasks.STARTUP_TIMEOUT);
       saveQuery(cluster, "older", "n3", 0);
       saveQuery(cluster, "newer", "n3", -300_000);
       cluster.getNode("n3").exchange().close();
