@@ -8,6 +8,6 @@
 
 **Fix.** Uploads to one node share the window of 4 MiB; each may always have one chunk in flight. A chunk's timeout (bug-history-80.md) may grow to 300 s, which covers the repair's 11.5 MiB at 50 kB/s.
 
-**Test.** `ResultUploadTest` failed without the fix.
+**Test.** `ResultUploadTest` failed without the fix. In the finder's case, all 16 results were then copied in 437 s; the link needs 410 s.
 
 **Cost.** Concurrent exports to one node together send about 4 MiB per round trip, as a single one does.

@@ -98,8 +98,12 @@ final class ResultReplicator {
     String sqlState = SqlState.CANNOT_CONNECT_NOW;
     Multiset<String> failedNodes = HashMultiset.create();
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
-      for (String node : listTargets()) {
-        var upload = new ResultUpload(exchange, node, name, file, pendingByteCounts);
+      List<String> targets = listTargets();
+      // In the first round, a congested peer times out early, because another may be idle.
+      boolean isQueueAwaited = round > 0 || targets.size() == 1;
+      for (String node : targets) {
+        var upload =
+            new ResultUpload(exchange, node, name, file, pendingByteCounts, isQueueAwaited);
         try {
           return Optional.of(upload.finish(age));
         } catch (QueryException failure) {
@@ -125,9 +129,11 @@ final class ResultReplicator {
 
   /** Starts to copy a file that is still being written; empty if no other node is alive. */
   Optional<ResultUpload> startUpload(String name, FileChannel file) {
-    return listTargets().stream()
+    List<String> targets = listTargets();
+    return targets.stream()
         .findFirst()
-        .map(node -> new ResultUpload(exchange, node, name, file, pendingByteCounts));
+        .map(node ->
+            new ResultUpload(exchange, node, name, file, pendingByteCounts, targets.size() == 1));
   }
 
   void removeAbandonedTransfers() {

@@ -42,17 +42,23 @@ final class ResultUpload {
   private final String name;
   private final FileChannel file;
   private final AtomicLongMap<String> pendingByteCounts;
+  private final boolean isQueueAwaited;
   private final long transferId = ThreadLocalRandom.current().nextLong();
   private final Deque<CompletableFuture<Boolean>> inFlight = new ArrayDeque<>();
   private long sentByteCount;
 
-  /** All uploads share {@code pendingByteCounts}, the bytes of unanswered chunks by node. */
+  /**
+   * All uploads share {@code pendingByteCounts}, the bytes of unanswered chunks by node. A chunk's
+   * timeout includes them if {@code isQueueAwaited}.
+   */
   ResultUpload(
       Exchange exchange,
       String node,
       String name,
       FileChannel file,
-      AtomicLongMap<String> pendingByteCounts) {
+      AtomicLongMap<String> pendingByteCounts,
+      boolean isQueueAwaited) {
+    this.isQueueAwaited = isQueueAwaited;
     this.pendingByteCounts = pendingByteCounts;
     this.exchange = exchange;
     this.node = node;
@@ -112,7 +118,9 @@ final class ResultUpload {
     }
     // The link's queue is FIFO, so this chunk also waits for those of other uploads.
     long queuedByteCount =
-        Math.max(pendingByteCounts.get(node) + byteCount, Math.min(file.size(), WINDOW_BYTE_COUNT));
+        Math.max(
+            isQueueAwaited ? pendingByteCounts.get(node) + byteCount : 0,
+            Math.min(file.size(), WINDOW_BYTE_COUNT));
     Duration timeout =
         BASE_TIMEOUT.plusSeconds(
             Math.min(queuedByteCount / MIN_BYTES_PER_SECOND, MAX_TRANSFER_SECONDS));

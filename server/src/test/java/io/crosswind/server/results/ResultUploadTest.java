@@ -46,7 +46,7 @@ class ResultUploadTest {
               });
       Callable<String> upload =
           () ->
-              new ResultUpload(exchange, "n1", "result.1", file, pendingByteCounts)
+              new ResultUpload(exchange, "n1", "result.1", file, pendingByteCounts, true)
                   .finish(Duration.ZERO);
 
       for (Future<String> node : uploaders.invokeAll(Collections.nCopies(UPLOAD_COUNT, upload))) {
