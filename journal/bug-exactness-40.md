@@ -18,8 +18,6 @@ been released", and logged nothing for 16 s more while other queries finished.
 Three more runs of the seed's first 40 queries on new nodes had no timeout.
 
 A reading of the coordinator's and the worker's switch, retry and cancellation paths found no lost wake-up. Seeds 9100 to 9110 had no timeout. Seed 9111
-(`--layout single_node --queries 700 --variant forced_switches`, at low priority on saturated cores) had three, each silent for 28 s after its sixth and last forced switch. They may be another effect:
-their inputs had thousands of rows, their first random plans were estimated at 46 to 360 s, and none was retried. Two of them, run again with their settings, exceeded 20 s in 7 of 8 executions.
-The one report that was captured, for a join on `= ANY (ARRAY[a, b])` above two full joins, had its last stage running in the private PostgreSQL on inputs of 2,000 to 20,000 rows. That is a slow plan, not a stall.
+(`--layout single_node --queries 700 --variant forced_switches`, at low priority on saturated cores) had three. They were slow plans, not stalls: see bug-exactness-seed-9111.md.
 
 **Test.** None, since the stall on small tables has not been reproduced.

@@ -128,8 +128,15 @@ public final class FeedAnalysis {
     return List.copyOf(lookups);
   }
 
-  /** Returns the lookup of each operand of an OR, if each has one. */
+  /** Returns the lookup of each operand of an OR, if each has one, or that of {@code = ANY}. */
   private static List<List<Integer>> listDisjunctColumns(Scalar conjunct, List<Variable> columns) {
+    if (conjunct instanceof ArrayComparison(var comparator, var isAny, var left, var array)
+        && comparator == Comparator.EQUAL
+        && isAny) {
+      List<Integer> indexes = new ArrayList<>();
+      addLookupColumn(left, array, columns, indexes);
+      return indexes.isEmpty() ? List.of() : List.of(indexes);
+    }
     List<List<Integer>> lookups =
         conjunct instanceof Scalar.Or(var operands)
             ? operands.stream().map(operand -> listEqualityColumns(operand, columns)).toList()

@@ -115,6 +115,17 @@ class CasesTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(value = "it times out without rewrites", withExceptions = AssertionError.class)
+  void joinsOnAnArrayWithinTheTimeoutUnderEveryPlan() {
+    try (Fleet fleet =
+        CaseFleet.startFleet(PostgresVersions.SAME, CaseFile.readFiles(_ -> false))) {
+      compareScript(
+          fleet,
+          "SET statement_timeout = '2s'; SELECT count(*) FROM orders o JOIN attributes a ON a.id = ANY (ARRAY[o.id, o.id + 1]); -- many plans");
+    }
+  }
+
   private static Stream<DynamicNode> listTests(PostgresVersions versions) {
     assumeTrue(
         versions.isInstalled(), "PostgreSQL 18 is not installed; run 'scripts/setup --tests'");
