@@ -6,11 +6,12 @@
 
 **Cause.** The gateway closed its session for any change of the server's settings.
 
-**Fix.** A higher `max_connections` now enlarges the running session's pool.
+**Fix.** A higher `max_connections` now enlarges the running session's pool. After a change of role in the same database, the old session shrinks to its connections in use and two spares, and closes with its last lease.
+New leases use the new role at once, within the rest of `max_connections`. A takeover cannot terminate another role's sessions, so the old session also closes when the new one is lost.
 
-**Open.** Every other change still reconnects, as does a raise from below 5, which needs a second control connection. Nothing was tried for a new role. Waiting for the old snapshots would let new queries
-read as the old role long after the file has changed. Two sessions at once would have to share `max_connections`, and each lease would have to stay with its own.
+**Open.** Every other change still reconnects. So does a raise from below 5, which needs a second control connection, and a change of role that would leave the new role under 8 connections, or while an earlier role is still in use.
 
-**Test.** `SourceConnectionTest.snapshotSurvivesAHigherMaxConnections`. `runningStatementSurvivesAChangeOfRole` is expected to fail.
+**Test.** In `SourceConnectionTest`: `snapshotSurvivesAHigherMaxConnections`, `runningStatementSurvivesAChangeOfRole`, `previousRoleSharesMaxConnectionsUntilItsLastLeaseCloses` and `takeoverClosesTheConnectionsOfThePreviousRole`.
+`runningStatementSurvivesAChangeOfRoleWithFewConnections` is expected to fail.
 
-**Cost.** None.
+**Cost.** New queries have fewer connections until the old role's queries end, and each role has its own slots. A gateway that is cut off in that time keeps the old role's connections until the server's timeouts end them.

@@ -19,9 +19,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +49,12 @@ final class OwnedServer implements AutoCloseable {
   /** The round trips of two control connections with TLS and SCRAM. */
   private static final int CONNECT_ROUND_TRIP_COUNT = 20;
 
+  /** A session with this limit leaves a connection for a takeover, and can raise its limit. */
+  private static final int MIN_SUCCESSOR_CONNECTION_COUNT = 8;
+
+  /** The server's previous role, whose connections count toward {@code max_connections}. */
+  private record Predecessor(OwnedServer server, int connectionCount) {}
+
   private volatile ServerConfig config;
   private final long epoch;
   private final Function<ServerConfig, ServerSession> connector;
@@ -67,6 +75,12 @@ final class OwnedServer implements AutoCloseable {
   /** The outcome of the next connection attempt that starts. */
   private final AtomicReference<CompletableFuture<ServerSession>> nextAttempt =
       new AtomicReference<>(new CompletableFuture<>());
+
+  private final AtomicInteger leaseCount = new AtomicInteger();
+  private volatile @Nullable Predecessor predecessor;
+
+  /** Whether this object has been replaced, and closes with its last lease or its session. */
+  private volatile boolean isDraining;
 
   private volatile boolean isAttemptRequested;
   private volatile boolean isOutageLasting;
@@ -108,26 +122,86 @@ final class OwnedServer implements AutoCloseable {
   /**
    * Returns false if {@code newConfig} needs a new session, so that this object must be replaced.
    */
-  boolean tryApplyConfig(ServerConfig newConfig) {
+  synchronized boolean tryApplyConfig(ServerConfig newConfig) {
     ServerConfig oldConfig = config;
     int maxConnections = Math.max(oldConfig.maxConnections(), newConfig.maxConnections());
-    if (!newConfig.equals(
-        new ServerConfig(
-            oldConfig.name(),
-            oldConfig.source(),
-            oldConfig.region(),
-            oldConfig.isReplica(),
-            oldConfig.url(),
-            oldConfig.passwordEnv(),
-            oldConfig.passwordFile(),
-            maxConnections))) {
+    if (!newConfig.equals(replaceMaxConnections(oldConfig, maxConnections))) {
       return false;
     }
     config = newConfig;
     return maxConnections == oldConfig.maxConnections()
         || findSession()
-            .filter(opened -> opened.tryRaiseMaxConnections(maxConnections))
+            .filter(opened -> opened.tryRaiseMaxConnections(getAvailableConnectionCount()))
             .isPresent();
+  }
+
+  private static ServerConfig replaceMaxConnections(ServerConfig server, int maxConnections) {
+    return new ServerConfig(
+        server.name(),
+        server.source(),
+        server.region(),
+        server.isReplica(),
+        server.url(),
+        server.passwordEnv(),
+        server.passwordFile(),
+        maxConnections);
+  }
+
+  /**
+   * Lets the leases of {@code previous} finish on its session, if that has another role in the same
+   * database and {@code max_connections} suffices for both. A session of the same role would be
+   * fenced. Must precede {@link #start}. Returns false if the caller must close {@code previous}.
+   */
+  boolean tryDrainPredecessor(OwnedServer previous) {
+    Optional<ServerSession> previousSession = previous.findSession();
+    if (previousSession.isEmpty()
+        || previous.leaseCount.get() == 0
+        || previous.epoch != epoch
+        || previous.findPredecessor().isPresent()
+        || !previous.config.url().formatAddress().equals(config.url().formatAddress())
+        || previous.config.url().user().equals(config.url().user())) {
+      return false;
+    }
+    int connectionCount = previousSession.get().shrinkConnectionLimit();
+    if (config.maxConnections() - connectionCount < MIN_SUCCESSOR_CONNECTION_COUNT) {
+      return false;
+    }
+    previous.isDraining = true;
+    previousSession.get().onClose(previous::close);
+    predecessor = new Predecessor(previous, connectionCount);
+    return true;
+  }
+
+  boolean isDraining() {
+    return isDraining && !shutdown.isCancelled();
+  }
+
+  void addLease() {
+    leaseCount.incrementAndGet();
+  }
+
+  void removeLease() {
+    leaseCount.decrementAndGet();
+  }
+
+  private Optional<Predecessor> findPredecessor() {
+    return Optional.ofNullable(predecessor);
+  }
+
+  private int getAvailableConnectionCount() {
+    return config.maxConnections() - findPredecessor().map(Predecessor::connectionCount).orElse(0);
+  }
+
+  private void closePredecessor() {
+    findPredecessor().ifPresent(found -> found.server().close());
+  }
+
+  /** Synchronized with {@link #tryApplyConfig}, so that neither misses the other's raise. */
+  private synchronized void reclaimConnections(ServerSession opened) {
+    if (findPredecessor().filter(found -> !found.server().isDraining()).isPresent()) {
+      var _ = opened.tryRaiseMaxConnections(config.maxConnections());
+      predecessor = null;
+    }
   }
 
   long getEpoch() {
@@ -309,6 +383,7 @@ final class OwnedServer implements AutoCloseable {
   @Override
   public void close() {
     shutdown.cancel(SourceErrors.createUnreachableError("the server's gateway has changed"));
+    closePredecessor();
   }
 
   /** A query that waits for a transaction at a replica can move to the primary instead. */
@@ -333,7 +408,8 @@ final class OwnedServer implements AutoCloseable {
       isAttemptRequested = false;
       wasAttemptRejected = false;
       CompletableFuture<ServerSession> attempt = nextAttempt.getAndSet(new CompletableFuture<>());
-      try (ServerSession opened = connector.apply(config);
+      try (ServerSession opened =
+              connector.apply(replaceMaxConnections(config, getAvailableConnectionCount()));
           var _ = shutdown.onCancel(opened::close)) {
         LOGGER.info("connected to server {} at epoch {}", config.name(), epoch);
         delay = MIN_RECONNECT_DELAY;
@@ -404,8 +480,14 @@ final class OwnedServer implements AutoCloseable {
           scheduler.getRunningCount() + scheduler.getQueuedCount() > 0
               ? POLL_INTERVAL
               : IDLE_POLL_INTERVAL);
+      if (isDraining && leaseCount.get() == 0) {
+        close();
+      }
+      reclaimConnections(opened);
       updateLimits(opened);
     }
+    // A gateway that has fenced this session cannot terminate those of another role.
+    closePredecessor();
     lagTracker.lag.reset();
     lastRoundTripSeconds = opened.getRoundTripSeconds();
     outageCause = opened.findFailure().orElseThrow().message();

@@ -121,6 +121,12 @@ public interface ServerSession extends AutoCloseable {
   /** Returns false if only a new session can make use of the higher {@code maxConnections}. */
   boolean tryRaiseMaxConnections(int maxConnections);
 
+  /**
+   * Lowers the connection limit to those in use and a few spares, and closes the others. Returns
+   * the most connections that the session can have from now on.
+   */
+  int shrinkConnectionLimit();
+
   /** Returns 1, or a fraction if the statement can share a connection with others. */
   double getConnectionShare(SourceStatement statement);
 

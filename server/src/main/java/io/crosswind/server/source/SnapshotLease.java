@@ -42,6 +42,7 @@ public final class SnapshotLease implements AutoCloseable {
   /** At such a server, a statement takes this permit first, so that it waits without a slot. */
   private final FairSemaphore serialTurns = new FairSemaphore(1, 0);
 
+  private @Nullable OwnedServer attachedServer;
   private boolean isClosed;
   private volatile long queryStartNanos = openNanos;
   private @Nullable QueuedWork queuedWork;
@@ -72,7 +73,7 @@ public final class SnapshotLease implements AutoCloseable {
       StatementListener listener,
       Consumer<Batch> output,
       CancellationToken cancellation) {
-    OwnedServer server = serverFinder.get();
+    OwnedServer server = attachServer();
     Operation.Chunking chunking = statement.chunking();
     if (chunking != null
         && ((chunking.fixedBoundaries().isEmpty() && server.getDisk().isSingleChunk(statement))
@@ -157,6 +158,28 @@ public final class SnapshotLease implements AutoCloseable {
       opened.close();
     }
     isClosed = true;
+    detachServer();
+  }
+
+  /** After a change of the server's role, a lease that is in use stays with the previous role. */
+  private synchronized OwnedServer attachServer() {
+    OwnedServer current = serverFinder.get();
+    if (attachedServer != null && (attachedServer.equals(current) || attachedServer.isDraining())) {
+      return attachedServer;
+    }
+    detachServer();
+    if (!isClosed) {
+      current.addLease();
+      attachedServer = current;
+    }
+    return current;
+  }
+
+  private synchronized void detachServer() {
+    if (attachedServer != null) {
+      attachedServer.removeLease();
+      attachedServer = null;
+    }
   }
 
   /** Returns false if only its chunks would make a scan wait for a connection to occupy. */

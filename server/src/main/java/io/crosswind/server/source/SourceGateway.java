@@ -229,7 +229,7 @@ public final class SourceGateway implements AutoCloseable {
     servers.clear();
   }
 
-  private OwnedServer getServer(String name) {
+  OwnedServer getServer(String name) {
     OwnedServer server = servers.get(name);
     if (server == null) {
       throw new QueryException(
@@ -297,8 +297,10 @@ public final class SourceGateway implements AutoCloseable {
             new LagTracker(
                 () -> fetchLogPosition(server.source()), lagProofs, () -> formatProofKey(server)),
             () -> config.limits().maxReplicaLagMs() / 1e3);
-    OwnedServer previous = servers.put(server.name(), owned);
-    if (previous != null) {
+    OwnedServer previous = servers.get(server.name());
+    boolean isDraining = previous != null && owned.tryDrainPredecessor(previous);
+    servers.put(server.name(), owned);
+    if (previous != null && !isDraining) {
       previous.close();
     }
     owned.start();

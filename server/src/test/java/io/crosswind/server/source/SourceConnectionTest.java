@@ -130,22 +130,82 @@ class SourceConnectionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the gateway closes the old role's connections at once",
-      withExceptions = AssertionError.class)
   void runningStatementSurvivesAChangeOfRole() throws IOException {
-    server.executeScript("postgres", "CREATE ROLE second_reader LOGIN IN ROLE readers");
-    try (var node = new TestGateway(TestGateway.createConfig(directory, server.getPort(), 20), 1);
+    assertStatementSurvivesAChangeOfRole("second_reader", 20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "max_connections does not suffice for the sessions of both roles",
+      withExceptions = AssertionError.class)
+  void runningStatementSurvivesAChangeOfRoleWithFewConnections() throws IOException {
+    assertStatementSurvivesAChangeOfRole("third_reader", 8);
+  }
+
+  private void assertStatementSurvivesAChangeOfRole(String role, int maxConnections)
+      throws IOException {
+    try (var node =
+            new TestGateway(
+                TestGateway.createConfig(directory, server.getPort(), maxConnections), 1);
         SnapshotLease lease = node.openSnapshot()) {
       var value = startTask(() -> queryValue(lease, "SELECT a FROM public.t, pg_sleep(5)"));
       waitUntil(() -> server.queryLong(SLEEP_COUNT_SQL) == 1);
-      Path file = directory.resolve("crosswind.yaml");
-      Files.writeString(file, Files.readString(file).replace("//reader@", "//second_reader@"));
 
-      node.gateway.updateConfig(ConfigLoader.loadConfig(file));
+      changeRole(node, role);
 
       assertThat(value).succeedsWithin(Duration.ofSeconds(30)).isEqualTo("1");
     }
+  }
+
+  @Test
+  void previousRoleSharesMaxConnectionsUntilItsLastLeaseCloses() throws IOException {
+    String roleSql = "SELECT session_user::text";
+    try (var node = new TestGateway(TestGateway.createConfig(directory, server.getPort(), 20), 1)) {
+      OwnedServer successor;
+      try (SnapshotLease oldLease = node.openSnapshot()) {
+        assertThat(queryValue(oldLease, roleSql)).isEqualTo("reader");
+
+        changeRole(node, "fourth_reader");
+
+        try (SnapshotLease newLease = node.openSnapshot()) {
+          assertThat(queryValue(newLease, roleSql)).isEqualTo("fourth_reader");
+        }
+        assertThat(queryValue(oldLease, roleSql)).isEqualTo("reader");
+        successor = node.gateway.getServer("s");
+        // Two control connections and the one for a takeover are not available to statements.
+        int remainingCount = 17 - successor.findSession().orElseThrow().getConnectionLimit();
+        waitUntil(() -> countConnections("reader") <= remainingCount);
+      }
+      waitUntil(() -> countConnections("reader") == 0);
+      waitUntil(() -> successor.findSession().orElseThrow().getConnectionLimit() == 17);
+    }
+  }
+
+  @Test
+  void takeoverClosesTheConnectionsOfThePreviousRole() throws IOException {
+    try (var older = new TestGateway(TestGateway.createConfig(directory, server.getPort(), 20), 1);
+        SnapshotLease lease = older.openSnapshot()) {
+      assertThat(queryValue(lease, "TABLE public.t")).isEqualTo("1");
+      changeRole(older, "fifth_reader");
+      assertThat(queryValue(older.openSnapshot(), "TABLE public.t")).isEqualTo("1");
+      assertThat(queryValue(lease, "TABLE public.t")).isEqualTo("1");
+
+      try (var _ = new TestGateway(older.gateway.getConfig(), 2)) {
+        waitUntil(() -> countConnections("reader") == 0);
+      }
+    }
+  }
+
+  private long countConnections(String role) {
+    return server.queryLong(
+        "SELECT count(*) FROM pg_stat_activity WHERE usename = '%s'".formatted(role));
+  }
+
+  private void changeRole(TestGateway node, String role) throws IOException {
+    server.executeScript("postgres", "CREATE ROLE %s LOGIN IN ROLE readers".formatted(role));
+    Path file = directory.resolve("crosswind.yaml");
+    Files.writeString(file, Files.readString(file).replace("//reader@", "//" + role + "@"));
+    node.gateway.updateConfig(ConfigLoader.loadConfig(file));
   }
 
   @Test

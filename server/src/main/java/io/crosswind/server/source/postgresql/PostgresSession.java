@@ -311,6 +311,12 @@ final class PostgresSession implements ServerSession {
   }
 
   @Override
+  public int shrinkConnectionLimit() {
+    workers.shrinkMaxSize();
+    return controls.size() + workers.getMaxSize();
+  }
+
+  @Override
   public int getConnectionLimit() {
     return workers.getMaxSize();
   }

@@ -75,6 +75,15 @@ final class WorkerPool {
     growPool(0);
   }
 
+  /** Lowers {@code maxSize} to the leased workers and the spares. */
+  synchronized void shrinkMaxSize() {
+    int leasedCount = workers.size() - idleWorkers.size();
+    maxSize = Math.min(maxSize, leasedCount + Math.max(SPARE_COUNT, openingCount));
+    while (workers.size() + openingCount > maxSize && !idleWorkers.isEmpty()) {
+      discardWorker(idleWorkers.remove());
+    }
+  }
+
   int getMaxSize() {
     return maxSize;
   }
