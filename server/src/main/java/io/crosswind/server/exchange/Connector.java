@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Listens and dials. Of two nodes, the one with the smaller ID dials. */
 final class Connector {
   private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
-  private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 30_000;
+  static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 30_000;
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
 
   private record DialKey(String node, int laneIndex) {}

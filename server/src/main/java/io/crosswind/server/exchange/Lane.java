@@ -2,6 +2,7 @@ package io.crosswind.server.exchange;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollChannelOption;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
@@ -58,6 +59,12 @@ final class Lane {
 
   boolean usesBbr() {
     return usesBbr;
+  }
+
+  void setUnacknowledgedTimeout(int timeoutMillis) {
+    if (channel.isActive()) {
+      channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, timeoutMillis);
+    }
   }
 
   void restartRateSearch() {

@@ -46,6 +46,15 @@ final class Link {
 
   private static final int RTT_WINDOW_SAMPLE_COUNT = 40;
 
+  /**
+   * A transfer can keep the other connections of a slow link in loss recovery, which the kernel
+   * counts toward {@code TCP_USER_TIMEOUT}. Closing one would discard the chunks in transit.
+   */
+  private static final int CONGESTED_UNACKNOWLEDGED_TIMEOUT_MILLIS = 120_000;
+
+  /** Leaves a connection 30 s after the transfer to end its backoff. */
+  private static final int CONGESTION_EXPIRY_TICK_COUNT = 120;
+
   private final Transport transport;
   private final NodeConfig peer;
   private final @Nullable Lane[] lanes = new Lane[Lane.COUNT];
@@ -62,6 +71,7 @@ final class Link {
   private long lastProgressMicros;
   private volatile long lastReceiveNanos = System.nanoTime();
   private int silentTickCount;
+  private int remainingCongestionTickCount;
 
   /** Since the peer last showed that it receives this node's frames. */
   private int unansweredTickCount;
@@ -224,6 +234,16 @@ final class Link {
   void handleTicks(int tickCount) {
     unansweredTickCount += tickCount;
     silentTickCount += tickCount;
+    if (remainingCongestionTickCount > 0) {
+      remainingCongestionTickCount -= tickCount;
+      int timeoutMillis =
+          remainingCongestionTickCount > 0
+              ? CONGESTED_UNACKNOWLEDGED_TIMEOUT_MILLIS
+              : Connector.UNACKNOWLEDGED_TIMEOUT_MILLIS;
+      Stream.of(lanes)
+          .filter(Objects::nonNull)
+          .forEach(lane -> lane.setUnacknowledgedTimeout(timeoutMillis));
+    }
     // A new connection is faster than TCP's exponential backoff after a partition.
     if (silentTickCount >= RECONNECT_TICK_COUNT && hasLane(Lane.CONTROL)) {
       LOGGER.warn("reconnecting to node {}, which has been silent", peer.id());
@@ -378,6 +398,7 @@ final class Link {
 
   /** Leaves the link silent, so that control messages still prefer a relay. */
   private void recordTransferProgress() {
+    remainingCongestionTickCount = CONGESTION_EXPIRY_TICK_COUNT;
     silentTickCount = 0;
     unansweredTickCount = 0;
   }

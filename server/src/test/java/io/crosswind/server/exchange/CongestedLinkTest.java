@@ -32,7 +32,7 @@ class CongestedLinkTest {
                 () -> new Socket(InetAddress.getLoopbackAddress(), targetPort),
                 index ->
                     isCongested
-                        ? Duration.ofMillis(index == Lane.CONTROL ? 30_000 : 200)
+                        ? Duration.ofMillis(index == Lane.CONTROL ? 60_000 : 200)
                         : Duration.ZERO);
         var receiver = new TcpExchange(config, "n1");
         var sender =
@@ -54,9 +54,14 @@ class CongestedLinkTest {
           .pollDelay(Duration.ZERO)
           .atMost(Duration.ofSeconds(60))
           .until(() -> sender.getLinkCounters("n1").bulkByteCount() > 0);
-      for (int second = 0; second < 20; second++) {
+      // Closes the control connection's window, which starts its TCP_USER_TIMEOUT of 30 s.
+      sender.send("n1", new TcpExchangeTest.Numbered(2, bytes), Exchange.Priority.CONTROL);
+      for (int second = 0; second < 34; second++) {
+        Transmission transfer =
+            sender.send("n1", new TcpExchangeTest.Numbered(3, bytes), Exchange.Priority.BULK);
         Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
         assertThat(sender.isReachable("n1")).isTrue();
+        assertThat(transfer.isInTransit()).isTrue();
       }
     }
   }
