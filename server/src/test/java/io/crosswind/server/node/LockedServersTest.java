@@ -79,7 +79,7 @@ class LockedServersTest {
           """
           planner: {reoptimization: false, live_costs: false}
           sources:
-            - {name: s, region: remote, url: 'postgresql://reader@127.0.0.1:%d/postgres', max_connections: 8,
+            - {name: s, region: remote, url: 'postgresql://reader@127.0.0.1:%d/postgres', max_connections: 9,
                replicas: [{name: copy, region: r0, max_connections: 7, url: 'postgresql://reader@127.0.0.1:%d/postgres'}]}
           """
               .formatted(primary.getPort(), standby.getPort());
@@ -96,7 +96,7 @@ class LockedServersTest {
       cluster.updateConfig(
           0,
           text ->
-              text.replace("sources:\n", sourcesText.replace("connections: 8", "connections: 9")));
+              text.replace("sources:\n", sourcesText.replace("connections: 9", "connections: 8")));
       await()
           .atMost(TIMEOUT)
           .until(() -> primary.queryLong(WAITERS_SQL + " AND pid = " + backendPid) == 0);
