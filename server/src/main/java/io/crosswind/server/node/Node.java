@@ -48,6 +48,9 @@ public final class Node implements AutoCloseable {
 
   private static final double DEFAULT_SPOOL_HEAP_FRACTION = 0.25;
 
+  /** The share of the free disk space for spools, and the same again for temporary tables. */
+  private static final double SCRATCH_DISK_FRACTION = 0.3;
+
   private volatile ClusterConfig config;
 
   private final Closer closer = Closer.create();
@@ -65,8 +68,8 @@ public final class Node implements AutoCloseable {
 
     NodeConfig nodeConfig = initialConfig.getNode(nodeId);
     long scratchBytes =
-        ScratchLimit.resolveByteCount(
-            dataDirectory, Files.getFileStore(dataDirectory).getUsableSpace());
+        (long)
+            (SCRATCH_DISK_FRACTION * (double) Files.getFileStore(dataDirectory).getUsableSpace());
     long spoolBytes =
         nodeConfig.memoryMb() == null
             ? (long) (DEFAULT_SPOOL_HEAP_FRACTION * (double) Runtime.getRuntime().maxMemory())
