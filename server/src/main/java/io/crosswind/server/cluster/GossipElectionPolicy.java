@@ -69,7 +69,9 @@ record GossipElectionPolicy(GossipMembership membership) implements ElectionPoli
             && !membership.hasBeenAliveFor(node, LOG_START_TIMEOUT);
     return role.hasLog()
         && findLastPosition(role)
-            .map(position -> supersedes(position, lastPosition) && canCampaign(node, role))
+            .map(position ->
+                (supersedes(position, lastPosition) || hasForked(position, lastPosition))
+                    && canCampaign(node, role))
             .orElse(isLocalLogIncomplete || isStarting);
   }
 

@@ -9,6 +9,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Bytes;
 import com.google.common.reflect.Reflection;
 import io.crosswind.server.cluster.raft.ElectionPolicy;
+import io.crosswind.server.cluster.raft.LogPosition;
 import io.crosswind.server.cluster.raft.RaftVoter;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigLoader;
@@ -22,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -342,8 +344,33 @@ class LogRecoveryTest {
     Files.delete(directory.resolve("n0", "query-log", "log-id"));
     restoreBackups("n1");
 
-    startNodes("n0", "n2", "n1");
+    startNodes("n0", "n2");
+    assertThat(listCandidatesOfRestoredVoter()).containsExactly("n0");
+    startNodes("n1");
     assertSaved("downgraded", VOTERS);
+  }
+
+  /** Returns the peers for which n1 would vote. It has no Raft server, so no election ends. */
+  private List<String> listCandidatesOfRestoredVoter() {
+    ClusterConfig config = getMembership("n0").getConfig();
+    try (var exchange = new TcpExchange(config, "n1")) {
+      var membership = new GossipMembership(config, "n1", exchange);
+      exchange.start();
+      var restored =
+          new RaftVoter.State(
+              0, null, 1, new LogPosition(0, 1, 1), LogPosition.NONE, Set.of(VOTERS), false, 1, 0);
+      waitUntil(() -> {
+        membership.publishStatus(
+            restored, true, Set.of(), Map.of(), new ServerChecker.Findings(Map.of(), Map.of()));
+        return Stream.of(VOTERS).allMatch(membership::isVoterRunning);
+      });
+      var policy = new GossipElectionPolicy(membership);
+      return Stream.of("n0", "n2")
+          .filter(node ->
+              policy.isElectable(
+                  membership.findStatus(node).orElseThrow().role().leaderlessLastPosition(), false))
+          .toList();
+    }
   }
 
   /** Leaves stopped voters, of which only n2 has the upgraded log, with a higher term. */
