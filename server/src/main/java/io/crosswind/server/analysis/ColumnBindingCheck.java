@@ -1,5 +1,6 @@
 package io.crosswind.server.analysis;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -15,6 +16,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +43,23 @@ public final class ColumnBindingCheck {
   private static final String INVALID_OBJECT_DEFINITION = "42P17";
   private static final Set<String> CLAUSE_TERMINATORS =
       Set.of(
-          "having", "window", "order", "limit", "offset", "fetch", "union", "intersect", "except");
+          "having",
+          "window",
+          "order",
+          "limit",
+          "offset",
+          "fetch",
+          "union",
+          "intersect",
+          "except",
+          "for",
+          ";");
+
+  private static final int DEBUG_LINE_BYTES = 78;
+
+  /** Matches a line break before a field with its value, or between two strings of a list. */
+  private static final Pattern TOKEN_BOUNDARY =
+      Pattern.compile("\n:\\w+\\s[^:]|(?<=\")\n\"[^\\s)]");
 
   private final String sql;
   private final Predicate<String> isValidSql;
@@ -90,14 +109,12 @@ public final class ColumnBindingCheck {
   /**
    * Throws 42703 or 42P17 with the change that {@code sql} needs.
    *
-   * @param nodeText the tree of {@code sql}, with locations
+   * @param nodeText the output of {@code debug_print_parse} for {@code sql}
    * @param isValidSql tests whether PostgreSQL accepts a variant of {@code sql}
    */
   public static void checkQuery(String sql, String nodeText, Predicate<String> isValidSql) {
     var check = new ColumnBindingCheck(sql, isValidSql);
-    // TreeReader omits the field "location".
-    var root = (TreeNode) new TreeReader(nodeText.replace(" :location ", " :offset ")).readTree();
-    List<ScopedNode> nodes = listNodes(root);
+    List<ScopedNode> nodes = listNodes(readDebugTree(nodeText));
     nodes.stream()
         .filter(scoped -> scoped.node().hasTag("VAR"))
         .forEach(scoped -> check.variableTokenIndexes.add(check.findTokenIndex(scoped.node())));
@@ -113,6 +130,33 @@ public final class ColumnBindingCheck {
         }
         default -> {}
       }
+    }
+  }
+
+  /**
+   * PostgreSQL wraps {@code nodeText} by replacing a space, or inside a token that fills a line.
+   * Throws 42P17 if the unwrapped text is no tree.
+   */
+  private static TreeNode readDebugTree(String nodeText) {
+    var text = new StringBuilder();
+    Matcher tokenBoundary = TOKEN_BOUNDARY.matcher(nodeText).useTransparentBounds(true);
+    int lineEnd = -1;
+    for (String line : Splitter.on('\n').split(nodeText)) {
+      lineEnd += line.length() + 1;
+      boolean endsInsideToken =
+          line.lastIndexOf(' ') <= 0
+              && Utf8.encodedLength(line) >= DEBUG_LINE_BYTES
+              && !tokenBoundary.region(lineEnd, nodeText.length()).lookingAt();
+      text.append(line).append(endsInsideToken ? "" : " ");
+    }
+    try {
+      // TreeReader omits the field "location".
+      return (TreeNode)
+          new TreeReader(text.toString().replace(" :location ", " :offset ")).readTree();
+    } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+      throw new QueryException(
+          INVALID_OBJECT_DEFINITION,
+          "its parse tree is unreadable; a configured view must shorten names that contain line breaks");
     }
   }
 
@@ -176,10 +220,14 @@ public final class ColumnBindingCheck {
         variable.getInt("varattno") == 0
             || (!isQualified && name.equals(alias) && !name.equals(columnName));
     if (isWholeRow && hasMutableScope(level, Integer.MAX_VALUE)) {
+      String replacement =
+          columnName.isEmpty()
+              ? "a whole row as %s.*".formatted(alias)
+              : "that function's result as %s.%s".formatted(alias, columnName);
       throw new QueryException(
           SqlState.UNDEFINED_COLUMN,
-          "column \"%s\" does not exist; a configured view must write a whole row as %s.*"
-              .formatted(tokens.get(findLastNamePart(index)).value(), alias));
+          "column \"%s\" does not exist; a configured view must write %s"
+              .formatted(tokens.get(findLastNamePart(index)).value(), replacement));
     }
     if (!isQualified && hasMutableScope(level, levelCount)) {
       throw new QueryException(
@@ -262,10 +310,19 @@ public final class ColumnBindingCheck {
       return;
     }
     List<Integer> sortKeys = new ArrayList<>();
-    listClauseKeys("order", "by").forEach(sortKeys::addAll);
-    listClauseKeys("distinct", "on").forEach(sortKeys::addAll);
-    List<Integer> allKeys = new ArrayList<>(sortKeys);
-    listClauseKeys("group", "by").forEach(allKeys::addAll);
+    List<Integer> allKeys = new ArrayList<>();
+    for (int origin : listClauseSearchOrigins(level)) {
+      if (level.query().hasField("sortClause")) {
+        sortKeys.addAll(listKeys(findClause(origin, 1, "order", "by")));
+      }
+      if (level.query().isTrue("hasDistinctOn")) {
+        sortKeys.addAll(listKeys(findClause(origin, -1, "distinct", "on")));
+      }
+      if (level.query().hasField("groupClause")) {
+        allKeys.addAll(listKeys(findClause(origin, 1, "group", "by")));
+      }
+    }
+    allKeys.addAll(sortKeys);
     for (TreeNode target : targets) {
       boolean isSortKey =
           isKey(target, level, "sortClause")
@@ -332,34 +389,94 @@ public final class ColumnBindingCheck {
     return indexes.stream().filter(index -> tokens.get(index).value().equals(value)).toList();
   }
 
-  /** Returns, for each such clause, the indexes of the list elements that are a single token. */
-  private List<List<Integer>> listClauseKeys(String firstKeyword, String secondKeyword) {
-    List<List<Integer>> clauses = new ArrayList<>();
-    for (int start = 2; start < tokens.size(); start++) {
-      if (!matchesAny(start - 2, firstKeyword) || !matchesAny(start - 1, secondKeyword)) {
-        continue;
-      }
-      List<Integer> keys = new ArrayList<>();
-      int minDepth = secondKeyword.equals("on") ? 1 : 0;
-      int depth = 0;
-      for (int index = start; index < tokens.size() - 1; index++) {
-        SqlToken token = tokens.get(index);
-        depth += token.getDepthChange();
-        if (depth < minDepth
-            || (depth == 0
-                && !matchesAny(index - 1, ".")
-                && CLAUSE_TERMINATORS.stream().anyMatch(token::matches))) {
-          break;
-        }
-        if ((token.isIdentifier() || token.kind() == SqlToken.Kind.NUMBER)
-            && matchesAny(index - 1, "by", "all", "distinct", ",", "(")
-            && (tokens.get(index + 1).isIdentifier() || matchesAny(index + 1, ",", ")", ";"))) {
-          keys.add(index);
-        }
-      }
-      clauses.add(keys);
+  /**
+   * Returns the index of a token whose nearest clauses belong to {@code level}, which has a mutable
+   * wildcard. Returns every candidate if the wildcard has no location.
+   */
+  private List<Integer> listClauseSearchOrigins(QueryLevel level) {
+    if (level.query().hasField("setOperations")) {
+      var branch = new QueryLevel(level.getEntry(1).getNode("subquery"), level);
+      return listClauseSearchOrigins(branch).stream()
+          .map(origin ->
+              branch.query().hasField("sortClause") ? findClause(origin, 1, "order", "by") : origin)
+          .filter(origin -> origin >= 0)
+          .toList();
     }
-    return clauses;
+    TreeNode value = getTargetValue(level, findMutableWildcard(level));
+    if (value.hasTag("VAR") && findTokenIndex(value) >= 0) {
+      return List.of(findTokenIndex(value));
+    }
+    return IntStream.range(0, tokens.size())
+        .filter(index -> value.hasTag("VAR") ? matchesAny(index, "table") : isFieldWildcard(index))
+        .boxed()
+        .toList();
+  }
+
+  /**
+   * Returns the index of {@code secondKeyword} in the nearest clause, or -1. Skips parentheses that
+   * do not contain the token {@code origin}.
+   *
+   * @param step 1 to search forward, -1 to search backward
+   */
+  private int findClause(int origin, int step, String firstKeyword, String secondKeyword) {
+    int depth = 0;
+    for (int index = origin + step; index > 0 && index < tokens.size(); index += step) {
+      depth = Math.max(0, depth + step * tokens.get(index).getDepthChange());
+      if (depth == 0 && matchesAny(index - 1, firstKeyword) && matchesAny(index, secondKeyword)) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  /** Returns the result of {@link #listKeys} for each such clause. */
+  private List<List<Integer>> listClauseKeys(String firstKeyword, String secondKeyword) {
+    return IntStream.range(1, tokens.size())
+        .filter(index -> matchesAny(index - 1, firstKeyword) && matchesAny(index, secondKeyword))
+        .mapToObj(this::listKeys)
+        .toList();
+  }
+
+  /**
+   * Returns the indexes of a clause's keys that are a single token.
+   *
+   * @param keywordIndex the index of the clause's BY or ON, or -1 for no clause
+   */
+  private List<Integer> listKeys(int keywordIndex) {
+    List<Integer> keys = new ArrayList<>();
+    if (keywordIndex < 0) {
+      return keys;
+    }
+    int minDepth = matchesAny(keywordIndex, "on") ? 1 : 0;
+    int depth = 0;
+    int expressionDepth = 0;
+    for (int index = keywordIndex + 1; index < tokens.size() - 1; index++) {
+      SqlToken token = tokens.get(index);
+      depth += token.getDepthChange();
+      if (depth < minDepth || (depth == 0 && isClauseTerminator(index))) {
+        break;
+      }
+      boolean startsKey = matchesAny(index - 1, "by", "on", "all", "distinct", ",", "(");
+      if (matchesAny(index, "(", "[")) {
+        if (expressionDepth > 0
+            || !(startsKey || matchesAny(index - 1, "rollup", "cube", "sets"))) {
+          expressionDepth++;
+        }
+      } else if (expressionDepth > 0) {
+        expressionDepth -= matchesAny(index, ")", "]") ? 1 : 0;
+      } else if (startsKey
+          && (token.isIdentifier() || token.kind() == SqlToken.Kind.NUMBER)
+          && (matchesAny(index + 1, ",", ")", "asc", "desc", "using", "nulls")
+              || isClauseTerminator(index + 1))) {
+        keys.add(index);
+      }
+    }
+    return keys;
+  }
+
+  private boolean isClauseTerminator(int index) {
+    return !matchesAny(index - 1, ".")
+        && CLAUSE_TERMINATORS.stream().anyMatch(tokens.get(index)::matches);
   }
 
   /** Returns whether DDL can add a name to one of the {@code levelCount} innermost levels. */
@@ -405,7 +522,7 @@ public final class ColumnBindingCheck {
     List<TreeNode> targets = level.query().getNodes("targetList");
     Set<List<Integer>> visitedEntries = new HashSet<>();
     for (int index = 0; index < targets.size(); index++) {
-      TreeNode value = targets.get(index).getNode("expr");
+      TreeNode value = getTargetValue(level, index);
       if (value.hasTag("FIELDSELECT") && hasFieldWildcard()) {
         return index;
       }
@@ -421,12 +538,29 @@ public final class ColumnBindingCheck {
     return -1;
   }
 
+  /**
+   * Returns a target's expression, which PostgreSQL 18 moves to the range table if it is grouped.
+   */
+  private static TreeNode getTargetValue(QueryLevel level, int targetIndex) {
+    TreeNode value = level.query().getNodes("targetList").get(targetIndex).getNode("expr");
+    if (value.hasTag("VAR") && value.getInt("varlevelsup") == 0) {
+      TreeNode entry = level.getEntry(value.getInt("varno"));
+      if (entry.getInt("rtekind") == GROUP) {
+        return entry.getNodes("groupexprs").get(value.getInt("varattno") - 1);
+      }
+    }
+    return value;
+  }
+
   private boolean hasFieldWildcard() {
-    return IntStream.range(2, tokens.size())
-        .anyMatch(index ->
-            matchesAny(index, "*")
-                && matchesAny(index - 1, ".")
-                && matchesAny(index - 2, ")", "]"));
+    return IntStream.range(0, tokens.size()).anyMatch(this::isFieldWildcard);
+  }
+
+  private boolean isFieldWildcard(int index) {
+    return index >= 2
+        && matchesAny(index, "*")
+        && matchesAny(index - 1, ".")
+        && matchesAny(index - 2, ")", "]");
   }
 
   /** Returns the empty string unless {@code value} is a column. */

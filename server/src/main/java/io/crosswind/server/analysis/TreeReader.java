@@ -79,6 +79,8 @@ final class TreeReader {
           offset += Character.isLetter(text.charAt(offset)) ? 1 : 0;
           frames.push(new Frame(null, new ArrayList<>(), name, start));
           continue;
+        } else if (frame != null && frame.node() == null && isDelimiter(text.charAt(offset))) {
+          throw new IllegalArgumentException("unterminated list at offset " + offset);
         }
         value = readScalar();
       }

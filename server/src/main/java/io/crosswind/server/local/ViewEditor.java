@@ -197,7 +197,7 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
             .toList()
             .getLast();
     connection.execute("ROLLBACK TO bindings");
-    ColumnBindingCheck.checkQuery(sql, nodeText.replace('\n', ' '), this::isValidQuery);
+    ColumnBindingCheck.checkQuery(sql, nodeText, this::isValidQuery);
     connection.execute("RELEASE bindings");
   }
 

@@ -69,6 +69,13 @@ class ConfiguredViewTest {
       WITH s (a, b) AS (TABLE consents) SELECT b FROM s
       SELECT * FROM consents ORDER BY 2 LIMIT 1
       SELECT DISTINCT ON (2) * FROM consents
+      (SELECT * FROM consents) ORDER BY abs(id), (2) DESC LIMIT 1
+      SELECT id FROM (TABLE consents ORDER BY 2 NULLS FIRST LIMIT 1) s ORDER BY id
+      SELECT *, rank() OVER (ORDER BY id) FROM (TABLE orders ORDER BY id) o ORDER BY 2
+      (SELECT * FROM orders ORDER BY id) UNION ALL TABLE orders ORDER BY 2 LIMIT 1
+      SELECT * FROM orders GROUP BY id, ROLLUP (2)
+      SELECT (COALESCE(o.*)).* FROM orders o ORDER BY 2
+      SELECT item ->> 'k' FROM consents, json_array_elements(to_json) item
       """;
 
   private static final String STABLE_QUERIES =
@@ -98,6 +105,14 @@ class ConfiguredViewTest {
       WITH RECURSIVE r (n) AS (SELECT id FROM orders UNION SELECT n + 1 FROM r WHERE n < 3) TABLE r
       SELECT * FROM (VALUES (1, 2)) v (a, b) ORDER BY 1
       VALUES (1), (2) ORDER BY 1
+      WITH s AS (SELECT id, count(*) AS n FROM orders GROUP BY 1) SELECT c.*, s.n FROM consents c JOIN s USING (id) ORDER BY c.id
+      SELECT DISTINCT ON (c.id) c.* FROM consents c JOIN (SELECT DISTINCT ON (1) id FROM orders ORDER BY 1) s USING (id) ORDER BY c.id
+      SELECT c.* FROM consents c ORDER BY round(c.id, 2), ARRAY[1, 2, 3], id IN (2, 3), c.customer
+      SELECT c.*, row_number() OVER (ORDER BY note) FROM consents c, orders o ORDER BY o.note
+      SELECT c.* FROM consents c, orders o ORDER BY note IS NULL, lower(note), o.note
+      SELECT day FROM (SELECT * FROM orders ORDER BY id LIMIT 1) o ORDER BY 1
+      SELECT day FROM (TABLE orders ORDER BY id LIMIT 1) o GROUP BY 1 ORDER BY 1
+      SELECT item.value ->> 'k' FROM consents, json_array_elements(to_json) item
       """;
 
   @TempDir Path directory;
@@ -118,6 +133,32 @@ class ConfiguredViewTest {
       checkViews(database, MIGRATED_CATALOG, REBOUND_QUERIES, refusal);
       checkViews(database, CATALOG, REBOUND_QUERIES, AVAILABLE);
       checkViews(database, CATALOG, REFUSED_QUERIES, refusal);
+    }
+  }
+
+  @Test
+  void acceptsNamesThatExceedALineOfTheParseTree() {
+    var queries = new StringBuilder();
+    for (int length = 35; length <= 41; length++) {
+      for (String suffix : List.of("", "a", "a)", "€€", ":a", " a")) {
+        queries.append(
+            "SELECT * FROM (SELECT id AS \"%s%s\", day FROM orders) o\n"
+                .formatted("(".repeat(length), suffix));
+      }
+    }
+    try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
+      checkViews(database, CATALOG, queries.toString(), AVAILABLE);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "its line break resembles a wrap", withExceptions = AssertionError.class)
+  void acceptsLongNameWithALineBreak() {
+    try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
+      database.installCatalog(
+          CATALOG, Map.of("granted", "SELECT 1 AS \"\n%s\"".formatted("(a)".repeat(20))));
+
+      assertThat(describeView(database, "granted")).isEqualTo(AVAILABLE);
     }
   }
 
