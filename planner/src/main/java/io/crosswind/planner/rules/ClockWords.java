@@ -1,6 +1,7 @@
 package io.crosswind.planner.rules;
 
 import io.crosswind.planner.algebra.AggregateCall;
+import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Routine;
@@ -11,6 +12,7 @@ import io.crosswind.planner.algebra.Scalar.Template;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.algebra.Volatility;
 import io.crosswind.planner.schema.ValueType;
 import java.util.ArrayList;
@@ -69,7 +71,10 @@ final class ClockWords {
    * @param includesStoredText false to rewrite only the operands that may derive from a constant
    */
   static Relation rewriteCasts(
-      Relation query, Supplier<Constant> clock, boolean includesStoredText) {
+      Relation query,
+      VariableAllocator allocator,
+      Supplier<Constant> clock,
+      boolean includesStoredText) {
     if (!Relations.containsScalar(query, ClockWords::isCastToTime)) {
       return query;
     }
@@ -96,11 +101,36 @@ final class ClockWords {
               return value.get();
             }
           }
+          Scalar replaced = replaceWords(text, now, DATE_TYPE.matcher(type.name()).matches());
+          if (Scalars.hasSubquery(text)
+              && Scalars.listVariables(text).isEmpty()
+              && !Scalars.isVolatile(text)
+              && !Scalars.returnsSet(text)) {
+            replaced = words.wrapInSubquery(replaced, allocator);
+          }
           return new Call(
               Routine.ofCast(Routine.TEXT_CAST, "text", routine.volatility()),
-              List.of(replaceWords(text, now, DATE_TYPE.matcher(type.name()).matches())),
+              List.of(replaced),
               type);
         });
+  }
+
+  /** Returns an uncorrelated subquery, so that {@code value} is not evaluated for each row. */
+  private Scalar wrapInSubquery(Scalar value, VariableAllocator allocator) {
+    Variable result = allocator.createVariable(value.type());
+    markVariable(result, List.of(value));
+    return new Scalar.Subquery(
+        Scalar.SubqueryKind.SCALAR,
+        Relations.extend(Relation.Values.SINGLE_ROW, List.of(new Assignment(result, value))),
+        null,
+        value.type());
+  }
+
+  /** Returns whether {@code value} must stay in the subquery of {@link #wrapInSubquery}. */
+  static boolean isSubqueryReplacement(Scalar value) {
+    return value instanceof Template template
+        && template.texts().getFirst().startsWith(Scalars.STRICT_TEMPLATE_PREFIX + "regexp_replace")
+        && Scalars.hasSubquery(value);
   }
 
   private static boolean isCastToTime(Scalar node) {

@@ -93,7 +93,8 @@ public final class QueryBinder {
             binder::bindScan);
     // With a source's clock, any cast of stored text would count as a second clock.
     relation =
-        ClockWords.rewriteCasts(relation, binder::readClock, binder.sourceClockTables.isEmpty());
+        ClockWords.rewriteCasts(
+            relation, allocator, binder::readClock, binder.sourceClockTables.isEmpty());
     binder.checkClocks();
     for (Map.Entry<Parameter, Integer> shared : binder.sharedTableIds.entrySet()) {
       Scalar value = binder.bindParameter(shared.getKey());

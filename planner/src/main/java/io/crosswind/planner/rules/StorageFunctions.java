@@ -104,7 +104,9 @@ public final class StorageFunctions {
     if (!(scalar instanceof Call storageCall) || !isStorageCall(storageCall)) {
       return Optional.empty();
     }
-    if (relation instanceof Relation.Window window) {
+    // A copy of the call would evaluate a volatile offset again.
+    if (relation instanceof Relation.Window window
+        && Relations.listScalars(window).stream().noneMatch(Scalars::isVolatile)) {
       for (WindowCall call : window.calls()) {
         if (call.variable().equals(getArgument(scalar)) && returnsFirstArgumentOrNull(call)) {
           var rowCall =
@@ -149,7 +151,11 @@ public final class StorageFunctions {
         call.type());
   }
 
-  /** Excludes the fields of a composite result, which can be compressed, unlike array elements. */
+  /**
+   * Excludes the fields of a composite result, which can be compressed, unlike array elements. Also
+   * excludes a function that returns no set, which PostgreSQL may fold, and which may return its
+   * argument.
+   */
   private static boolean isNewFunctionResult(Relation operator, Variable variable, Relation root) {
     if (!(operator instanceof Relation.TableFunction(var columns, var item))) {
       return false;
@@ -157,6 +163,7 @@ public final class StorageFunctions {
     List<Variable> results = columns.stream().limit(item.operands().size()).toList();
     return item.texts().getFirst().startsWith("ROWS FROM")
         && results.contains(variable)
+        && Scalars.returnsSet(item.operands().get(results.indexOf(variable)))
         && item.operands().stream().noneMatch(operand -> mayBeStored(operand, root))
         && IntStream.range(0, results.size())
             .allMatch(index ->

@@ -81,7 +81,7 @@ public final class AttributeBindings {
         readColumnTypes(pipeline, "SELECT $1::text", type)
             .getOrDefault(type, Map.of())
             .forEach((column, columnType) -> {
-              if (!LosslessTypeChanges.isLossless(
+              if (!LosslessTypeChanges.preservesSemantics(
                   saved.memberTypes().getOrDefault(column, ""), columnType)) {
                 throw createChangeError(type, hint);
               }

@@ -45,6 +45,26 @@ final class LosslessTypeChanges {
             && parseLength(newModifier) >= parseLength(oldModifier));
   }
 
+  /** Like {@link #isLossless}, but values must also keep their padding, scale and arithmetic. */
+  static boolean preservesSemantics(String oldType, String newType) {
+    if (!isLossless(oldType, newType)) {
+      return false;
+    }
+    String oldElement = oldType.replace("[]", "");
+    String newElement = newType.replace("[]", "");
+    if (WIDER_TYPES.containsKey(oldElement)) {
+      return WIDER_TYPES.containsKey(newElement);
+    }
+    if (newElement.startsWith("character(")) {
+      return oldElement.equals(newElement);
+    }
+    Matcher oldModifier = MODIFIER.matcher(oldElement);
+    Matcher newModifier = MODIFIER.matcher(newElement);
+    return !oldModifier.find()
+        || !newModifier.find()
+        || parseScale(newModifier) <= Math.max(0, parseScale(oldModifier));
+  }
+
   private static String removeModifier(String type) {
     return type.equals("text") ? "character varying" : MODIFIER.matcher(type).replaceFirst("");
   }

@@ -107,7 +107,8 @@ public final class TypeBindings {
       String newType = member.type().name();
       memberTypes.computeIfPresent(
           member.name(),
-          (_, oldType) -> LosslessTypeChanges.isLossless(oldType, newType) ? newType : oldType);
+          (_, oldType) ->
+              LosslessTypeChanges.preservesSemantics(oldType, newType) ? newType : oldType);
     }
     return new TypeBinding(
         saved.key(),

@@ -38,8 +38,16 @@ final class DomainWriteCheck {
   /** PostgreSQL checks constraints in the order of their names, so these come last. */
   private final String namePrefix = "~" + UUID.randomUUID() + "_";
 
-  /** {@code sql} is the text in which the write may name other types than those of the table. */
-  DomainWriteCheck(PipelineExecutor pipeline, Catalog catalog, TemporaryTable table, String sql) {
+  /**
+   * {@code sql} is the text in which the write may name other types than those of the table. Unless
+   * {@code storesValues}, a constraint that needs its source refuses nothing, as in a query.
+   */
+  DomainWriteCheck(
+      PipelineExecutor pipeline,
+      Catalog catalog,
+      TemporaryTable table,
+      String sql,
+      boolean storesValues) {
     this.pipeline = pipeline;
     for (UserType domain :
         DomainConstraints.listDomains(pipeline, catalog, table.getSqlName(), sql)) {
@@ -47,6 +55,7 @@ final class DomainWriteCheck {
         checks.add(new Check(domain.name(), NOT_NULL));
       }
       domain.writeConstraints().stream()
+          .filter(constraint -> storesValues || !constraint.needsSource())
           .sorted(Comparator.comparing(UserType.Constraint::needsSource))
           .forEach(constraint -> checks.add(new Check(domain.name(), constraint)));
     }

@@ -56,8 +56,14 @@ record TableEditor(
 
   /** What a statement may do. */
   enum Effect {
+    NONE,
     ADDS_ROWS,
-    CHANGES_ROWS
+    REMOVES_ROWS,
+    CHANGES_ROWS;
+
+    boolean storesValues() {
+      return this == ADDS_ROWS || this == CHANGES_ROWS;
+    }
   }
 
   /**
@@ -143,8 +149,10 @@ record TableEditor(
     return changeRows(
         table,
         effect,
-        UnaryOperator.identity(),
-        pipeline -> executeCheckedCommands(table, executions, pipeline));
+        WriteParser::replaceStatementTimestamp,
+        pipeline ->
+            executeCheckedCommands(
+                table, effect, WriteParser::replaceStatementTimestamp, executions, pipeline));
   }
 
   private Outcome changeRows(
@@ -152,7 +160,7 @@ record TableEditor(
       Effect effect,
       UnaryOperator<String> clockBinder,
       Function<PipelineExecutor, List<String>> write) {
-    boolean keepsRows = effect != Effect.CHANGES_ROWS && !table.schema().hasUniqueKey();
+    boolean keepsRows = effect == Effect.ADDS_ROWS && !table.schema().hasUniqueKey();
     TemporaryTable loaded = keepsRows ? table.withRows(ConstantRows.EMPTY) : table;
     List<Command> commands =
         loadTable(loaded, TableEditor::formatUnvalidatedConstraint, clockBinder);
@@ -218,7 +226,12 @@ record TableEditor(
         pipeline -> {
           if (computesValues) {
             var domainCheck =
-                new DomainWriteCheck(pipeline, evaluator.getCatalog(), table, conflictClause);
+                new DomainWriteCheck(
+                    pipeline,
+                    evaluator.getCatalog(),
+                    table,
+                    conflictClause,
+                    /* storesValues= */ true);
             if (domainCheck.hasConstraints()) {
               String sql =
                   String.join("\n", insert.prefix(), stageRows(insert, pipeline), conflictClause);
@@ -267,11 +280,19 @@ record TableEditor(
 
   /** All {@code executions} have the same text. */
   private List<String> executeCheckedCommands(
-      TemporaryTable table, List<Command> executions, PipelineExecutor pipeline) {
+      TemporaryTable table,
+      Effect effect,
+      UnaryOperator<String> clockBinder,
+      List<Command> executions,
+      PipelineExecutor pipeline) {
     return new DomainWriteCheck(
-            pipeline, evaluator.getCatalog(), table, executions.getFirst().getSql())
+            pipeline,
+            evaluator.getCatalog(),
+            table,
+            executions.getFirst().getSql(),
+            effect.storesValues())
         .runWrite(
-            UnaryOperator.identity(),
+            clockBinder,
             createSessionSettings(),
             () -> executeClientCommands(executions, pipeline));
   }
@@ -320,7 +341,12 @@ record TableEditor(
               var _ =
                   table.columns().isEmpty()
                       ? executeClientCommands(executions, pipeline)
-                      : executeCheckedCommands(table, executions, pipeline);
+                      : executeCheckedCommands(
+                          table,
+                          Effect.CHANGES_ROWS,
+                          UnaryOperator.identity(),
+                          executions,
+                          pipeline);
               return readTable(
                   TemporaryTableSchema.readSchema(newName, pipeline, catalog),
                   table.onCommit(),

@@ -1,7 +1,9 @@
 package io.crosswind.server.session;
 
+import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -24,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -158,14 +161,22 @@ final class TableWriter {
   private String truncateTables(Statement.TruncateTables truncate) {
     for (Statement.RelationName name : truncate.tables()) {
       TemporaryTable table = getTable(name, truncate);
-      changeRows(
-          table.withRows(ConstantRows.EMPTY),
-          Effect.CHANGES_ROWS,
-          List.of(
-              Command.of(
-                  "TRUNCATE "
-                      + table.getSqlName()
-                      + (truncate.restartsIdentity() ? " RESTART IDENTITY" : ""))));
+      String sql =
+          "TRUNCATE "
+              + table.getSqlName()
+              + (truncate.restartsIdentity() ? " RESTART IDENTITY" : "");
+      TableEditor.Outcome outcome =
+          editor
+              .get()
+              .changeRows(
+                  table.withRows(ConstantRows.EMPTY),
+                  Effect.REMOVES_ROWS,
+                  List.of(Command.of(sql)));
+      if (truncate.restartsIdentity()) {
+        transaction.replaceTables(transaction.getTables().withTable(table.name(), outcome.table()));
+      } else {
+        storeTable(transaction.getTables(), outcome.table());
+      }
     }
     return truncate.command();
   }
@@ -252,12 +263,51 @@ final class TableWriter {
         .noneMatch(UserType::hasOmittedConstraint)) {
       return;
     }
+    Set<Scalar> storable = new HashSet<>();
+    collectStorableLiterals(portal.prepared.getQuery().relation(), portal, storable);
     listUserTypeLiterals(portal).stream()
+        .collect(Collectors.partitioningBy(storable::contains))
+        .forEach((isStorable, literals) ->
+            parseLiterals(table, literals, isStorable ? Effect.ADDS_ROWS : Effect.NONE));
+  }
+
+  private void parseLiterals(TemporaryTable table, List<Scalar.Constant> literals, Effect effect) {
+    literals.stream()
         .map(literal -> Command.of("SELECT $1::" + literal.type().name(), literal.text()))
         .collect(Collectors.groupingBy(Command::getSql))
         .values()
-        .forEach(casts ->
-            editor.get().changeRows(table.withRows(ConstantRows.EMPTY), Effect.ADDS_ROWS, casts));
+        .forEach(
+            casts -> editor.get().changeRows(table.withRows(ConstantRows.EMPTY), effect, casts));
+  }
+
+  /** Collects the constants and parameter values that are outside all boolean expressions. */
+  private static void collectStorableLiterals(
+      Relation relation, Portal portal, Set<Scalar> literals) {
+    Relations.listInputs(relation)
+        .forEach(input -> collectStorableLiterals(input, portal, literals));
+    Relations.listScalars(relation)
+        .forEach(scalar -> collectStorableLiterals(scalar, portal, literals));
+  }
+
+  private static void collectStorableLiterals(Scalar scalar, Portal portal, Set<Scalar> literals) {
+    if (scalar.type().equals(Scalar.BOOLEAN)) {
+      return;
+    }
+    switch (scalar) {
+      case Scalar.Constant constant -> literals.add(constant);
+      case Scalar.Parameter(int number, _) when number <= portal.parameterValues.size() ->
+          literals.add(createParameterLiteral(portal, number - 1));
+      case Scalar.Subquery subquery ->
+          collectStorableLiterals(subquery.relation(), portal, literals);
+      default ->
+          Scalars.listOperands(scalar)
+              .forEach(operand -> collectStorableLiterals(operand, portal, literals));
+    }
+  }
+
+  private static Scalar.Constant createParameterLiteral(Portal portal, int index) {
+    return new Scalar.Constant(
+        portal.parameterValues.get(index), portal.prepared.getQuery().parameterTypes().get(index));
   }
 
   private static List<Scalar.Constant> listUserTypeLiterals(Portal portal) {
@@ -273,9 +323,7 @@ final class TableWriter {
         });
     int parameterCount = query.listClientParameterTypeOids().size();
     for (int index = 0; index < parameterCount; index++) {
-      literals.add(
-          new Scalar.Constant(
-              portal.parameterValues.get(index), query.parameterTypes().get(index)));
+      literals.add(createParameterLiteral(portal, index));
     }
     return literals.stream()
         .filter(literal -> Types.isUserDefined(literal.type()))
@@ -301,11 +349,17 @@ final class TableWriter {
       changeDefinition(table, change.text(), table.name(), null);
       return List.of(change.command());
     }
-    Effect effect = change.command().equals("INSERT") ? Effect.ADDS_ROWS : Effect.CHANGES_ROWS;
+    Effect effect =
+        switch (change.command()) {
+          case "INSERT" -> Effect.ADDS_ROWS;
+          case "DELETE" -> Effect.REMOVES_ROWS;
+          default -> Effect.CHANGES_ROWS;
+        };
+    String sql = WriteParser.replaceStatementTimestamp(change.text().sql());
     List<Command> executions =
         portals.stream()
             .map(portal ->
-                Command.of(change.text().sql(), portal.parameterValues.toArray(String[]::new))
+                Command.of(sql, portal.parameterValues.toArray(String[]::new))
                     .withParameterTypes(portal.prepared.parameterTypeOids()))
             .toList();
     return relocateErrors(

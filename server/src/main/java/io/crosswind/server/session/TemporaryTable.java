@@ -47,12 +47,11 @@ record TemporaryTable(
 
   /**
    * Returns whether this version has the sequences of {@code previous}, at most advanced. DDL
-   * creates a new list of sequences, and RESTART IDENTITY changes their values but leaves no rows.
+   * creates a new list of sequences.
    */
   boolean continuesSequences(TemporaryTable previous) {
     return !sequenceStatements.isEmpty()
-        && Equivalence.identity().equivalent(schema.sequences(), previous.schema.sequences())
-        && (rows.byteCount() > 0 || sequenceStatements.equals(previous.sequenceStatements));
+        && Equivalence.identity().equivalent(schema.sequences(), previous.schema.sequences());
   }
 
   long countBytes() {

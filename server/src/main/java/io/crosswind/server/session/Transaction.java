@@ -106,7 +106,7 @@ final class Transaction {
   /** Throws SQLSTATE 53200 if the user has no memory for them. */
   void changeTables(TemporaryTables tables) {
     TemporaryTables previousTables = values.tables();
-    changeValues(new Values(values.effective(), values.pending(), tables, values.views()));
+    replaceTables(tables);
     for (TemporaryTable next : tables.tablesByName().values()) {
       TemporaryTable previous = previousTables.tablesByName().get(next.name());
       if (previous != null
@@ -115,6 +115,11 @@ final class Transaction {
         advanceSequences(previous, next);
       }
     }
+  }
+
+  /** Like {@link #changeTables}, but a rollback also restores the values of the sequences. */
+  void replaceTables(TemporaryTables tables) {
+    changeValues(new Values(values.effective(), values.pending(), tables, values.views()));
   }
 
   /** A rollback does not restore the values of sequences. */

@@ -1,6 +1,7 @@
 package io.crosswind.server.session;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import com.google.common.collect.Sets;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -126,6 +127,29 @@ final class WriteParser {
           QueryClock.bindDefinition(call, now));
     }
     return bound.toString();
+  }
+
+  /**
+   * Replaces {@code statement_timestamp()} with {@code now()}, because one client statement is a
+   * whole private transaction. Padding preserves the error positions of {@code sql}.
+   */
+  static String replaceStatementTimestamp(String sql) {
+    if (!Ascii.toLowerCase(sql).contains("statement_timestamp")) {
+      return sql;
+    }
+    List<SqlToken> allTokens = SqlLexer.tokenizeSql(sql);
+    var replaced = new StringBuilder(sql);
+    for (int index = 0; index < allTokens.size(); index++) {
+      if (startsWith(allTokens.subList(index, allTokens.size()), "statement_timestamp", "(", ")")
+          && (index < 2
+              || !allTokens.get(index - 1).matches(".")
+              || allTokens.get(index - 2).matches("pg_catalog"))) {
+        SqlToken name = allTokens.get(index);
+        replaced.replace(
+            name.start(), name.end(), Strings.padEnd("now", name.end() - name.start(), ' '));
+      }
+    }
+    return replaced.toString();
   }
 
   Statement parseWrite() {

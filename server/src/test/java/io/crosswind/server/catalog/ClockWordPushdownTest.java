@@ -26,6 +26,12 @@ class ClockWordPushdownTest {
                     .containsPattern("\"events\" \"t1\" WHERE .*\"day\" ="));
         assertThat(node.query("EXPLAIN SELECT day FROM a.events WHERE day = word::date"))
             .containsPattern("\"events\" \"t1\" WHERE .*\"word\"");
+        String sql =
+            "SELECT count(*) FROM a.events WHERE day - 2 < (SELECT word FROM a.events)::date";
+        assertThat(node.query(sql)).isEqualTo("1");
+        assertThat(node.query("EXPLAIN " + sql))
+            .as("the replacement is in a subquery, which the source evaluates once")
+            .containsPattern("WHERE .*\\(SELECT \\(*pg_catalog.textcat");
       }
     }
   }

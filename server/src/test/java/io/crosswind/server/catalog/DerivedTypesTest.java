@@ -102,6 +102,26 @@ class DerivedTypesTest {
   }
 
   @Test
+  void storedWholeRowNeverChangesItsPaddingScaleOrArithmetic() {
+    List<String> changes =
+        List.of(
+            "id TYPE float8", "id TYPE numeric", "label TYPE char(4)", "price TYPE numeric(9, 3)");
+    assertThat(changes)
+        .allSatisfy(change -> {
+          String table = "charges_" + changes.indexOf(change);
+          assertThatThrownBy(() ->
+                  queryAfterDdl(
+                      table,
+                      "CREATE TABLE %s AS SELECT 5 AS id, 'a'::char(2) AS label, 1.5::numeric(5, 1) AS price"
+                          .formatted(table),
+                      table,
+                      "ALTER TABLE %s ALTER %s".formatted(table, change),
+                      "TABLE copy"))
+              .hasFieldOrPropertyWithValue("SQLState", "55000");
+        });
+  }
+
+  @Test
   void storedWholeRowSurvivesWidenedColumns() throws SQLException {
     assertThat(
             queryAfterDdl(
@@ -140,6 +160,19 @@ class DerivedTypesTest {
                 "DROP TABLE loads; DROP DOMAIN weight;" + script.formatted(12),
                 "TABLE copy"))
         .containsExactly("1.499");
+  }
+
+  @Test
+  void storedDomainValueNeverChangesItsArithmetic() {
+    String script = "CREATE DOMAIN portion AS %s; CREATE TABLE portions AS SELECT 5::portion;";
+    assertThatThrownBy(() ->
+            queryAfterDdl(
+                "portions",
+                script.formatted("int"),
+                "portion",
+                "DROP TABLE portions; DROP DOMAIN portion;" + script.formatted("float8"),
+                "SELECT portion / 2 FROM copy"))
+        .hasFieldOrPropertyWithValue("SQLState", "55000");
   }
 
   @Test

@@ -228,6 +228,9 @@ class SourceSemanticsTest {
             "SELECT pg_column_size(body) FROM (TABLE a.memos UNION ALL TABLE a.memos) m",
             "SELECT pg_column_size(coalesce(body, '')) FROM a.memos",
             "SELECT pg_column_size(m.*) FROM a.memos m",
+            "SELECT pg_column_size(x) FROM a.memos, upper('abc') x",
+            "SELECT pg_column_size(x) FROM a.memos, text_larger(body, '') x",
+            "SELECT x, pg_column_size(x) FROM (SELECT lag(body, random()::int) OVER () AS x FROM a.memos) m",
             "SELECT pg_column_size(label::varchar(20)) FROM a.memos",
             "SELECT pg_column_compression((SELECT body FROM a.memos))")) {
       expectError(sql, "0A000", "need a plain column");

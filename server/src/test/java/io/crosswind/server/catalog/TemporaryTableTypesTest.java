@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosswind.server.IntermittentFailure;
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -420,6 +422,156 @@ class TemporaryTableTypesTest {
       statement.execute("ALTER TABLE copy ALTER axles TYPE int; INSERT INTO copy VALUES (4, 3)");
       assertThat(TestCluster.queryRows(connection, "TABLE copy ORDER BY id"))
           .containsExactly("2|2", "3|null", "4|3", "null|2");
+    }
+  }
+
+  @Test
+  void constraintWithASourceFunctionAllowsLiteralsInConditions() throws SQLException {
+    createTaggedTable("posts");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE copy AS SELECT * FROM a.posts WHERE tags @> '{a}'");
+      try (var insert =
+          connection.prepareStatement("INSERT INTO copy SELECT * FROM a.posts WHERE tags = ?")) {
+        insert.setObject(1, "{a}", Types.OTHER);
+        assertThat(insert.executeUpdate()).isOne();
+      }
+      assertSqlState(
+          statement,
+          "INSERT INTO copy SELECT 1, (SELECT tags || '{bad}') FROM a.posts WHERE tags <> '{bad}'",
+          "0A000");
+      assertThat(statement.executeUpdate("DELETE FROM copy WHERE tags = '{a}'")).isEqualTo(2);
+      assertThat(TestCluster.queryRows(connection, "TABLE copy")).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "UPDATE parses its condition and its new values under the same constraints",
+      withExceptions = AssertionError.class)
+  void constraintWithASourceFunctionAllowsALiteralInAnUpdateCondition() throws SQLException {
+    createTaggedTable("drafts");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE copy AS TABLE a.drafts");
+      assertThatNoException()
+          .isThrownBy(() -> statement.execute("UPDATE copy SET id = 2 WHERE tags = '{a}'"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the source can evaluate the constraint",
+      withExceptions = AssertionError.class)
+  void constraintWithASourceFunctionRejectsAnInvalidLiteralInACondition() throws SQLException {
+    createTaggedTable("replies");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      assertSqlState(
+          statement,
+          "CREATE TEMP TABLE copy AS SELECT id FROM a.replies WHERE tags = '{bad}'",
+          "23514");
+    }
+  }
+
+  /** The column {@code tags} is an array of a domain whose CHECK calls a source's function. */
+  private static void createTaggedTable(String tableName) {
+    server.executeScript(
+        "a",
+        """
+        CREATE FUNCTION is_%1$s_tag(text) RETURNS boolean LANGUAGE sql IMMUTABLE RETURN $1 <> 'bad';
+        CREATE DOMAIN %1$s_tag AS text CHECK (is_%1$s_tag(VALUE));
+        CREATE TABLE %1$s AS SELECT 1 AS id, '{a}'::%1$s_tag[] AS tags
+        """
+            .formatted(tableName));
+    node.awaitTable("a." + tableName);
+  }
+
+  @Test
+  void statementTimestampEqualsNowInAWrite() throws SQLException {
+    server.executeScript(
+        "a",
+        "CREATE DOMAIN instant AS timestamptz CHECK (VALUE = now()) CHECK (VALUE = statement_timestamp()); CREATE TABLE instants (at instant)");
+    node.awaitTable("a.instants");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE log (id int, at instant DEFAULT statement_timestamp())");
+      assertThat(statement.executeUpdate("INSERT INTO log VALUES (1)")).isOne();
+      assertThat(statement.executeUpdate("UPDATE log SET at = pg_catalog.statement_timestamp()"))
+          .isOne();
+      assertSqlState(statement, "UPDATE log SET at = statement_timestamp() + '1 s'", "23514");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ALTER TABLE is a later statement of the private transaction",
+      withExceptions = AssertionError.class)
+  void statementTimestampEqualsNowInTheDefaultOfANewColumn() throws SQLException {
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE log AS SELECT 1 AS id");
+      statement.execute(
+          "ALTER TABLE log ADD is_equal boolean DEFAULT statement_timestamp() = now()");
+      assertThat(TestCluster.queryRows(connection, "SELECT id FROM log WHERE is_equal"))
+          .containsExactly("1");
+    }
+  }
+
+  @Test
+  void rolledBackRestartDoesNotAdvanceAnUnusedSequence() throws SQLException {
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE log (id int GENERATED ALWAYS AS IDENTITY)");
+      statement.execute(
+          "BEGIN; TRUNCATE log RESTART IDENTITY; INSERT INTO log DEFAULT VALUES; ROLLBACK");
+      statement.execute("INSERT INTO log DEFAULT VALUES");
+      assertThat(TestCluster.queryRows(connection, "TABLE log")).containsExactly("1");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a query converts JSON and text without the omitted constraints",
+      withExceptions = AssertionError.class)
+  void insertSelectChecksValuesThatItParsesFromJsonOrText() throws SQLException {
+    server.executeScript(
+        "a",
+        "CREATE DOMAIN deck AS int; CREATE TABLE ships (deck deck, decks deck[]); ALTER DOMAIN deck ADD CHECK (VALUE > 0) NOT VALID");
+    node.awaitTable("a.ships");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE copy AS TABLE a.ships");
+      assertThat(
+              List.of(
+                  "SELECT deck FROM jsonb_to_record('{\"deck\": 0}') AS r (deck deck)",
+                  "SELECT 1, '{0}'::text::deck[]"))
+          .allSatisfy(query -> assertSqlState(statement, "INSERT INTO copy " + query, "23514"));
+    }
+  }
+
+  @Test
+  @IntermittentFailure("a node drops and creates a changed domain without waiting for writes")
+  void writeSurvivesAConcurrentChangeOfItsDomain() throws SQLException {
+    server.executeScript("a", "CREATE DOMAIN crane AS int; CREATE TABLE quays (crane crane)");
+    node.awaitTable("a.quays");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE copy AS TABLE a.quays");
+      var change =
+          CompletableFuture.runAsync(() -> {
+            server.executeScript(
+                "a", "ALTER DOMAIN crane ADD CHECK (VALUE > 0); CREATE TABLE new_quays ()");
+            node.awaitTable("a.new_quays");
+          });
+      try {
+        do {
+          assertThatNoException()
+              .isThrownBy(() -> statement.execute("INSERT INTO copy VALUES (1)"));
+        } while (!change.isDone());
+      } finally {
+        change.join();
+      }
     }
   }
 

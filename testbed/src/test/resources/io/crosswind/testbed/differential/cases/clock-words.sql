@@ -119,3 +119,10 @@ SELECT id, unnest(ARRAY[word, '2020-01-03'])::timestamp = localtimestamp FROM st
 SELECT id, (SELECT word FROM stored_words s WHERE s.id = o.id)::timestamp = localtimestamp FROM other o;
 SELECT id, (word || repeat(' ', (random() * 2)::int))::timestamp = localtimestamp, (word COLLATE "POSIX")::date::text::date = current_date FROM stored_words;
 SELECT mode::date FROM word_tasks;
+
+-- So does a word from an uncorrelated subquery, which is evaluated only if a row needs it.
+SELECT id, (SELECT word FROM stored_words WHERE id = 1)::timestamp = localtimestamp FROM other;
+SELECT count(*) FILTER (WHERE current_date = ((SELECT 'today') || ' 10:00')::timestamp::text::date) FROM other;
+SELECT (SELECT word FROM stored_words WHERE id = 1)::date - current_date + id, count(*) FROM other GROUP BY 1;
+SELECT o.id, s.id FROM other o LEFT JOIN stored_words s ON s.id = o.id + ((SELECT word FROM stored_words WHERE id = 1)::date - current_date);
+SELECT id, CASE WHEN id < 0 THEN (SELECT word FROM stored_words)::date END, (SELECT word FROM stored_words WHERE id < 0)::date FROM other;
