@@ -31,9 +31,6 @@ public final class ClusterView {
   /** Covers a gateway's failover, and the first measurement of the new path under load. */
   private static final double MAX_INHERITED_RATE_AGE_SECONDS = 15;
 
-  /** With a shorter backlog, a link's reported rate may be far below its capacity. */
-  private static final double MIN_SATURATED_BACKLOG_SECONDS = 1;
-
   private static final LoadState UNMEASURED_LOAD = LoadState.of(1, 4, 1);
   private static final LinkState UNMEASURED_PATH = LinkState.of(0.002, 1e8);
 
@@ -146,7 +143,7 @@ public final class ClusterView {
   /**
    * After a failover to another region, no transfer has measured {@code path}. Its saturated rate
    * is then the highest that the {@code unavailableNodes} of the server's region last reported for
-   * their backlogged links to the new gateway.
+   * their links to the new gateway.
    */
   private LinkState inheritLinkRate(
       double nowSeconds, ServerPlacement placement, LinkState path, Set<String> unavailableNodes) {
@@ -160,9 +157,7 @@ public final class ClusterView {
         .flatMap(node -> findLink(node, gateway).stream())
         .filter(received -> nowSeconds - received.receiveSeconds() < MAX_INHERITED_RATE_AGE_SECONDS)
         .map(received -> received.report().link())
-        .filter(link ->
-            link.isUp()
-                && link.queuedByteCount() > MIN_SATURATED_BACKLOG_SECONDS * link.bytesPerSecond())
+        .filter(LinkState::isUp)
         .map(LinkState::bytesPerSecond)
         .max(Double::compare)
         .map(path::withSaturatedRate)

@@ -32,16 +32,8 @@ class ClusterViewTest {
   }
 
   @Test
-  void pathToANewGatewayInheritsNoRateFromALinkWithoutABacklog() {
-    view.applyReports(0, "eu", List.of(new Report.LinkReport("us", LinkState.of(0.1, 5e5), 0, 0)));
-    assertThat(getRemotePathRate(0, Map.of("eu", "eu", "us", "us"))).isEqualTo(1e8);
-    assertThat(getRemotePathRate(3, Map.of("us", "us"))).isEqualTo(1e8);
-  }
-
-  @Test
   void pathToANewGatewayInheritsTheLinkRateOfTheFailedOne() {
-    var backloggedLink = new LinkState(true, 0.1, 5e5, 5e5, 0, 1e6, 0.1);
-    view.applyReports(0, "eu", List.of(new Report.LinkReport("us", backloggedLink, 0, 0)));
+    view.applyReports(0, "eu", List.of(new Report.LinkReport("us", LinkState.of(0.1, 5e5), 0, 0)));
     assertThat(getRemotePathRate(0, Map.of("eu", "eu", "us", "us"))).isEqualTo(1e8);
 
     Map<String, String> survivingNodes = Map.of("us", "us");
