@@ -350,6 +350,35 @@ class LogRecoveryTest {
     assertSaved("downgraded", VOTERS);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "one voter's entries below the upgrade's term count as uncommitted",
+      withExceptions = AssertionError.class)
+  void keepsTheQueriesOfADowngradeBelowTheUpgradeTermIfOneVoterIsRestoredAgain()
+      throws IOException {
+    startCluster(3);
+    saveOnAllVoters("old");
+    stopAndDeleteLogIds();
+    createBackups("n0", "n1");
+    // Failed elections raise the term without appending an entry.
+    for (String node : VOTERS) {
+      Path voteFile = listFiles(node, "raft-meta").getFirst();
+      Files.writeString(voteFile, Files.readString(voteFile).replaceFirst("term=\\d+", "term=100"));
+    }
+    startNodes(VOTERS);
+    saveOnAllVoters("upgraded");
+    stopNodes(VOTERS);
+    restoreBackups("n0", "n1");
+    startNodes("n0", "n1");
+    saveQuery("n0", "downgraded", "SELECT 1");
+    stopNodes("n0", "n1");
+    Files.delete(directory.resolve("n0", "query-log", "log-id"));
+    restoreBackups("n1");
+
+    startNodes("n0", "n2", "n1");
+    assertSaved("downgraded", VOTERS);
+  }
+
   /** Returns the peers for which n1 would vote. It has no Raft server, so no election ends. */
   private List<String> listCandidatesOfRestoredVoter() {
     ClusterConfig config = getMembership("n0").getConfig();

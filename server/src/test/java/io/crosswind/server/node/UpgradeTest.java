@@ -305,6 +305,101 @@ class UpgradeTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "0.2.0 saved only the names of types and enum labels",
+      withExceptions = AssertionError.class)
+  void viewOfEarlierReleaseIgnoresAnEnumLabelReusedBeforeTheUpgrade() {
+    assertViewIgnoresReusedName(
+        "ALTER TYPE phase RENAME VALUE 'new' TO 'draft'; ALTER TYPE phase ADD VALUE 'new'");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "0.2.0 saved only the names of types and enum labels",
+      withExceptions = AssertionError.class)
+  void viewOfEarlierReleaseIgnoresATypeNameReusedBeforeTheUpgrade() {
+    assertViewIgnoresReusedName(
+        "ALTER TYPE phase RENAME TO old_phase; CREATE TYPE phase AS ENUM ('done', 'new')");
+  }
+
+  private static void assertViewIgnoresReusedName(String renameSql) {
+    try (TestCluster cluster = TestCluster.startUnshared(1)) {
+      cluster
+          .getSource()
+          .executeScript(
+              "crm",
+              """
+              CREATE TYPE phase AS ENUM ('new', 'done');
+              CREATE TABLE tasks (first_phase phase);
+              %s;
+              ALTER TABLE tasks ADD last_phase phase
+              """
+                  .formatted(renameSql));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> cluster.runQuery(0, "SELECT count(last_phase) FROM crm.tasks"), "0"::equals);
+
+      // The text of a view that 0.2.0 saved before renameSql, when it returned 1.
+      saveViewOfEarlierRelease(
+          cluster,
+          "phase_order",
+          "SELECT ('new'::public.phase < 'done'::public.phase)::integer AS is_ordered");
+
+      String answer =
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .until(
+                  () -> cluster.runQuery(0, "TABLE phase_order"),
+                  text -> text.matches("(?s)[01]|55000.*"));
+      assertThat(answer).matches("(?s)1|55000.*");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "0.2.0 did not record that the query read its tables through a granted view",
+      withExceptions = AssertionError.class)
+  void servesAResultOfEarlierReleaseAfterItsSavedViewIsDropped() throws Exception {
+    assertResultSurvivesViewChange("DROP VIEW gold_count");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "0.2.0 did not record that the query read its tables through a granted view",
+      withExceptions = AssertionError.class)
+  void servesAResultOfEarlierReleaseAfterItsSavedViewIsReplaced() throws Exception {
+    assertResultSurvivesViewChange(
+        "CREATE OR REPLACE VIEW gold_count AS SELECT count(*) + 1 AS total FROM gold_orders");
+  }
+
+  private static void assertResultSurvivesViewChange(String viewChangeSql) throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1)) {
+      Path usersFile = upgradeWithUsers(cluster, text -> text);
+      cluster.waitUntilReady(0);
+      OutdatedUsersFileTest.writeUser(usersFile, "analyst", TestCluster.PASSWORD, "gold_orders");
+      try (var client = new ApiClient(cluster, 0, "analyst", TestCluster.PASSWORD);
+          Connection connection = cluster.connect(0, "analyst");
+          var statement = connection.createStatement()) {
+        saveViewOfEarlierRelease(
+            cluster, "gold_count", "SELECT count(*) AS total FROM public.gold_orders");
+        JsonNode report =
+            client.getPath(client.waitForQuery(client.postSql("TABLE gold_count"))).parseJson();
+        String path =
+            "/v1/queries/%s/results"
+                .formatted(copyQueryWithoutAccess(cluster, report.path("id").asText()));
+        JsonNode expectedPage =
+            await()
+                .atMost(Duration.ofSeconds(30))
+                .until(() -> client.getPath(path).parseJson(), page -> page.has("rows"));
+
+        statement.execute(viewChangeSql);
+
+        assertThat(client.getPath(path).parseJson()).isEqualTo(expectedPage);
+      }
+    }
+  }
+
   /** Saves a view without the client's text and settings, as 0.2.0 did. */
   private static void saveViewOfEarlierRelease(TestCluster cluster, String name, String sql) {
     long id = ViewTransaction.createId();

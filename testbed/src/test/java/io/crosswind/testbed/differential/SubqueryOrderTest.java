@@ -1,0 +1,84 @@
+package io.crosswind.testbed.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosswind.testbed.fleet.Fleet;
+import io.crosswind.testbed.process.Commands;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Orders that SQL does not promise, but that PostgreSQL keeps. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class SubqueryOrderTest {
+  private static final String SORTED_ROWS = "(SELECT * FROM sorted_scans ORDER BY score DESC) s";
+  private static final String UNION_ROWS =
+      "(SELECT id FROM " + SORTED_ROWS + " UNION ALL SELECT 0) q";
+
+  private final Fleet fleet =
+      CaseFleet.startFleet(PostgresVersions.SAME, CaseFile.readFiles("subquery-order"::equals));
+
+  @AfterAll
+  void closeFleet() {
+    fleet.close();
+  }
+
+  @Test
+  @ExpectedToFail(value = "no sort keys are added", withExceptions = AssertionError.class)
+  void keepsTheOrderAcrossAJoin() {
+    compareOrderedRows(
+        "SELECT array_agg(s.id) FROM sorted_accounts a, "
+            + SORTED_ROWS
+            + " WHERE a.id = account_id");
+  }
+
+  @Test
+  @ExpectedToFail(value = "no sort keys are added", withExceptions = AssertionError.class)
+  void keepsTheOrderOfTheFinalRows() {
+    compareOrderedRows("SELECT id FROM " + UNION_ROWS);
+  }
+
+  @Test
+  @ExpectedToFail(value = "no sort keys are added", withExceptions = AssertionError.class)
+  void keepsTheOrderAcrossASetReturningSelectList() {
+    compareOrderedRows(
+        "SELECT array_agg(n) FROM (SELECT generate_series(id, id + 1) n FROM "
+            + UNION_ROWS
+            + ") r");
+  }
+
+  @Test
+  @ExpectedToFail(value = "no sort keys are added", withExceptions = AssertionError.class)
+  void keepsTheOrderForAWindowWithPeers() {
+    compareOrderedRows(
+        "SELECT id, lag(id) OVER (), rank() OVER () FROM " + UNION_ROWS + " ORDER BY id");
+  }
+
+  @Test
+  @ExpectedToFail(value = "no sort keys are added", withExceptions = AssertionError.class)
+  void keepsTheOrderForALimitWhoseInputCanFail() {
+    compareOrderedRows("SELECT id FROM " + UNION_ROWS + " WHERE 1000 / (id + 1) > 0 LIMIT 3");
+  }
+
+  private void compareOrderedRows(String sql) {
+    assertThat(runPsql(fleet.getNodes().getFirst().getSqlUrl(), sql))
+        .isEqualTo(runPsql(fleet.getReference().getAdminUrl(), sql));
+  }
+
+  /** Returns the rows of {@code sql} in order, and throws if it fails. */
+  private static String runPsql(String url, String sql) {
+    return Commands.runCommand(
+        List.of(
+            "timeout",
+            "120",
+            "psql",
+            "--no-psqlrc",
+            "--quiet",
+            "--csv",
+            "--set=ON_ERROR_STOP=1",
+            url),
+        "SET crosswind.notices = off; " + sql);
+  }
+}
