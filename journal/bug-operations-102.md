@@ -7,3 +7,5 @@
 **Cause.** The limit is a share of the space that is free at start-up.
 
 **Failed attempt.** A node stored its limit, and used that one if it started with under 256 MiB free. This was undone (bug-operations-111.md).
+
+**Test.** `SmallMemoryTest.raisesTheSpillLimitAfterDiskSpaceIsFreed` is expected to fail. It replaces the measurement of the free space, so it needs no mount.

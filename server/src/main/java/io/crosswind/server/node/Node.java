@@ -63,13 +63,18 @@ public final class Node implements AutoCloseable {
   private final Coordinator coordinator;
   private final ClientInterfaces clients;
 
-  private Node(ClusterConfig initialConfig, String nodeId, Path dataDirectory) throws IOException {
+  /** Measures the file system of the data directory. */
+  interface FreeSpaceReader {
+    long readFreeByteCount() throws IOException;
+  }
+
+  @VisibleForTesting
+  Node(ClusterConfig initialConfig, String nodeId, Path dataDirectory, FreeSpaceReader freeSpace)
+      throws IOException {
     config = initialConfig;
 
     NodeConfig nodeConfig = initialConfig.getNode(nodeId);
-    long scratchBytes =
-        (long)
-            (SCRATCH_DISK_FRACTION * (double) Files.getFileStore(dataDirectory).getUsableSpace());
+    long scratchBytes = (long) (SCRATCH_DISK_FRACTION * (double) freeSpace.readFreeByteCount());
     long spoolBytes =
         nodeConfig.memoryMb() == null
             ? (long) (DEFAULT_SPOOL_HEAP_FRACTION * (double) Runtime.getRuntime().maxMemory())
@@ -211,7 +216,8 @@ public final class Node implements AutoCloseable {
   /** Starts a node. After a failure the caller must exit, which ends the parts that started. */
   public static Node start(ClusterConfig config, String nodeId, Path dataDirectory) {
     try {
-      return new Node(config, nodeId, dataDirectory);
+      return new Node(
+          config, nodeId, dataDirectory, Files.getFileStore(dataDirectory)::getUsableSpace);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

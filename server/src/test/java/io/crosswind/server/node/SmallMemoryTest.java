@@ -5,11 +5,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosswind.server.postgres.PostgresConnection;
 import java.sql.Connection;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries whose state exceeds a node's {@code memory_mb} return PostgreSQL's rows. */
 class SmallMemoryTest {
   private static final String PAIRS = "orders o JOIN customers c ON c.id <> o.customer_id";
+
+  @Test
+  @ExpectedToFail(
+      value = "the spill limit is computed only at start-up",
+      withExceptions = AssertionError.class)
+  void raisesTheSpillLimitAfterDiskSpaceIsFreed() throws Exception {
+    try (TestCluster cluster = TestCluster.startWithMemory(16)) {
+      var freeByteCount = new AtomicLong(4 << 20);
+      cluster.restartNodeWithFreeSpace(0, freeByteCount::get);
+      cluster.waitUntilReady(0);
+
+      freeByteCount.set(2L << 30);
+
+      assertThat(
+              cluster.runQuery(
+                  0,
+                  "SELECT sum(n * id) > 0 FROM (SELECT c.id, rank() OVER (ORDER BY o.amount * c.id) n FROM "
+                      + PAIRS
+                      + ") t"))
+          .isEqualTo("t");
+    }
+  }
 
   @Test
   void spillsOperatorsAndMovesOneHugeWindowToPostgres() throws Exception {

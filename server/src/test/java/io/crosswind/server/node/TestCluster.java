@@ -147,6 +147,13 @@ public final class TestCluster implements AutoCloseable {
             loadChangedConfig(change), getNode(nodeIndex).id(), getDataDirectory(nodeIndex)));
   }
 
+  void restartNodeWithFreeSpace(int nodeIndex, Node.FreeSpaceReader freeSpace) throws IOException {
+    stopNode(nodeIndex);
+    runningNodes.put(
+        nodeIndex,
+        new Node(config, getNode(nodeIndex).id(), getDataDirectory(nodeIndex), freeSpace));
+  }
+
   private ClusterConfig loadChangedConfig(UnaryOperator<String> change) throws IOException {
     return ConfigLoader.loadConfig(
         Files.writeString(
