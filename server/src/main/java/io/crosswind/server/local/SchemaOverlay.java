@@ -3,9 +3,11 @@ package io.crosswind.server.local;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Parameter;
+import io.crosswind.planner.algebra.Volatility;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -68,6 +70,15 @@ final class SchemaOverlay {
       SELECT format_type(id, -1) FROM base JOIN pg_type ON oid = id WHERE typcategory = 'A' AND typtype = 'b'\
       """;
 
+  private static final Routine TYPEOF_ROUTINE =
+      new Routine(
+          Routine.Syntax.FUNCTION,
+          "pg_typeof",
+          "pg_typeof",
+          List.of("\"any\""),
+          Volatility.STABLE,
+          false);
+
   private QueryAnalyzer analyzer;
   private final ViewEditor editor;
   private final LogicalSchema schema;
@@ -87,7 +98,7 @@ final class SchemaOverlay {
   /** The row types of restored tables. Each stage creates those that it uses. */
   private final Map<TableName, List<Column>> stageRowTypes = new HashMap<>();
 
-  private final Set<Long> stageTypeOids = new HashSet<>();
+  private final Map<Long, ValueType> stageTypesByOid = new HashMap<>();
   private final Set<TableName> addedTables = new HashSet<>();
   private int hiddenTableCount;
 
@@ -303,7 +314,8 @@ final class SchemaOverlay {
                 columns));
     schema.relationNames().put(oids.getLong(0), table);
     stageRowTypes.put(typeName, columns);
-    stageTypeOids.addAll(List.of(oids.getLong(1), oids.getLong(2)));
+    stageTypesByOid.put(oids.getLong(1), ValueType.of(TEMPORARY_SCHEMA + "." + quotedName));
+    stageTypesByOid.put(oids.getLong(2), ValueType.of(TEMPORARY_SCHEMA + "." + quotedName + "[]"));
   }
 
   /** Gives one of {@link #stageRowTypes} the name that clients know. */
@@ -437,7 +449,7 @@ final class SchemaOverlay {
     QueryAnalyzer.createSearchPathCheck(editor.connection(), statement, settings)
         .checkRelations(
             Maps.filterKeys(schema.mapUnavailableRelations(), name -> !addedTables.contains(name)));
-    if (Sets.union(replacementTypeOids.keySet(), stageTypeOids).stream()
+    if (Sets.union(replacementTypeOids.keySet(), stageTypesByOid.keySet()).stream()
         .anyMatch(statement.tree()::hasNonNullConstant)) {
       throw new QueryException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -538,6 +550,16 @@ final class SchemaOverlay {
         && text.matches("\\d+")) {
       TableName name = schema.relationNames().get(Long.parseLong(text));
       return name == null ? node : new Constant(SqlText.quoteTableName(name), type);
+    }
+    if (node instanceof Constant(String text, var type)
+        && text != null
+        && type.name().equals("regtype")
+        && text.matches("\\d+")) {
+      // A restored row type has another OID in each stage.
+      ValueType rowType = stageTypesByOid.get(Long.parseLong(text));
+      return rowType == null
+          ? node
+          : new Scalar.Call(TYPEOF_ROUTINE, List.of(new Constant(null, rowType)), type);
     }
     return node;
   }

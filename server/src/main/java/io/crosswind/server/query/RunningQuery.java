@@ -11,6 +11,12 @@ public interface RunningQuery extends BatchSource, AutoCloseable {
   /** Returns the current report, which is final once {@link #readBatch} has returned null. */
   QueryReport getReport();
 
+  /**
+   * Lets a restart return whole rows of an edited {@code tables} entry in its previous row type.
+   * The caller must not parse their text, because that type is no longer installed.
+   */
+  void allowRestoredRowTypes();
+
   @Override
   void close();
 }

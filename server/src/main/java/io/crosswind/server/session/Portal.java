@@ -24,6 +24,12 @@ public final class Portal {
   /** Whether the portal outlives its transaction if that commits. */
   boolean isHeld;
 
+  /**
+   * Whether values of tables' row types reach the client as text. False for a cursor, whose format
+   * each FETCH chooses.
+   */
+  boolean forwardsRowText;
+
   /** Whether the transaction that created the portal has committed. */
   boolean isCommitted;
 

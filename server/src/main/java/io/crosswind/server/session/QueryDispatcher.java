@@ -238,11 +238,16 @@ public final class QueryDispatcher {
     return parameters;
   }
 
-  /** Starts a query whose rows stream to the client. {@code reporter} gets the two notices. */
+  /**
+   * Starts a query whose rows stream to the client. {@code reporter} gets the two notices.
+   *
+   * @param forwardsRowText see {@link Portal#forwardsRowText}
+   */
   RowStream startQuery(
       Client client,
       QueryRequest request,
       TemporaryTables temporaryTables,
+      boolean forwardsRowText,
       CancellationToken cancellation,
       Consumer<String> reporter) {
     QueryRequest authorized = requests.authorizeRequest(client, request);
@@ -259,6 +264,9 @@ public final class QueryDispatcher {
     }
     RunningQuery running =
         queryService.startQuery(attachSubmitter("query", client, authorized), cancellation);
+    if (forwardsRowText && !request.origin().context().isTableInput()) {
+      running.allowRestoredRowTypes();
+    }
     String estimate =
         "query_id=%s estimated_ms=%d".formatted(running.getId(), running.getEstimatedMillis());
     try {

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One client's session: it prepares, binds and executes statements. */
@@ -243,6 +244,11 @@ public final class Session implements AutoCloseable {
     }
     BitSet binaryColumns = expandFormats(formats, columns);
     var portal = new Portal(prepared, allValues, parameters, columns, binaryColumns);
+    portal.forwardsRowText =
+        IntStream.range(0, columns.size())
+            .filter(portal::isBinary)
+            .mapToObj(columns::get)
+            .allMatch(column -> Integer.toUnsignedLong(column.typeOid()) < FIRST_USER_OID);
     portal.byteaColumns =
         prepared.statement() instanceof Statement.Fetch fetch
                 && !fetch.isMove()
@@ -438,7 +444,12 @@ public final class Session implements AutoCloseable {
     var cancellation = new CancellationToken();
     try (var _ = RowStream.forwardCancellation(request, cancellation)) {
       return dispatcher.startQuery(
-          client, createRequest(portal, query), transaction.getTables(), cancellation, reporter);
+          client,
+          createRequest(portal, query),
+          transaction.getTables(),
+          portal.forwardsRowText,
+          cancellation,
+          reporter);
     }
   }
 

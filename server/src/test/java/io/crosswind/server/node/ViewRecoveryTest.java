@@ -3,6 +3,8 @@ package io.crosswind.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import io.crosswind.server.cluster.SavedView;
+import io.crosswind.server.cluster.ViewTransaction;
 import io.crosswind.server.http.ApiClient;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
@@ -20,6 +22,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +31,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks saved views while nodes stop and start. */
 class ViewRecoveryTest {
+  private static final String WHOLE_ROW_SQL =
+      "SELECT a[1], a[:1] FROM (SELECT array_agg(f ORDER BY n) AS a FROM fees f, sales.gated) q";
+
   enum Relation {
     SAVED_VIEW,
     CONFIGURED_VIEW,
@@ -228,7 +234,47 @@ class ViewRecoveryTest {
         .contains("\"cents\": 301");
   }
 
+  @Test
+  void restartReturnsWholeRowsOfTheTableMappingOfTheSubmission() throws Exception {
+    assertThat(queryDuringEntryEdit("SELECT", cluster -> describeOutcome(cluster, WHOLE_ROW_SQL)))
+        .isEqualTo("[(301)|{(301)}]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a cursor is reopened if the OID of a column's type changes",
+      withExceptions = AssertionError.class)
+  void restartedCursorReturnsWholeRowsOfTheTableMappingOfTheSubmission() throws Exception {
+    assertThat(queryDuringEntryEdit("SELECT", ViewRecoveryTest::fetchWholeRows))
+        .isEqualTo("[(301)|{(301)}]");
+  }
+
+  @Test
+  void restartResolvesARegtypeConstantToTheRestoredRowType() throws Exception {
+    String sql =
+        "SELECT a[1], pg_typeof(a) = 'fees[]'::regtype, 'fees'::regtype::text"
+            + " FROM (SELECT array_agg(f ORDER BY n) AS a FROM fees f, sales.gated) q";
+    assertThat(queryDuringEntryEdit("SELECT", cluster -> describeOutcome(cluster, sql)))
+        .isEqualTo("[(301)|t|fees]");
+  }
+
+  private static String fetchWholeRows(TestCluster cluster) {
+    try (Connection connection = cluster.connect(0, "root", "preferQueryMode=simple");
+        var statement = connection.createStatement()) {
+      statement.execute("BEGIN; DECLARE c CURSOR FOR " + WHOLE_ROW_SQL);
+      return TestCluster.queryRows(connection, "FETCH c").toString();
+    } catch (SQLException failure) {
+      return failure.getSQLState();
+    }
+  }
+
   private static String queryDuringEntryEdit(String sourceSql) throws Exception {
+    String sql = "SELECT jsonb_agg(f) FILTER (WHERE cents > n) -> 0 FROM fees f, sales.gated";
+    return queryDuringEntryEdit(sourceSql, cluster -> describeOutcome(cluster, sql));
+  }
+
+  private static String queryDuringEntryEdit(String sourceSql, Function<TestCluster, String> query)
+      throws Exception {
     String table = "- {name: fees, source: crm, table: charges, columns: {%s}}\n";
     try (TestCluster cluster = TestCluster.startUnshared(1);
         var client = new ApiClient(cluster, 0, "root", "");
@@ -237,10 +283,8 @@ class ViewRecoveryTest {
       cluster.getSource().executeScript("crm", "CREATE TABLE charges AS SELECT 300 AS cents");
       cluster.updateConfig(0, text -> addRelations(text, table.formatted("cents: cents + 1"), ""));
       TestPostgres.waitUntil(() -> describeOutcome(cluster, "TABLE fees").equals("[301]"));
-      String sql = "SELECT jsonb_agg(f) FILTER (WHERE cents > n) -> 0 FROM fees f, sales.gated";
       CompletableFuture<String> outcome =
-          CompletableFuture.supplyAsync(
-              () -> describeOutcome(cluster, sql), Thread::startVirtualThread);
+          CompletableFuture.supplyAsync(() -> query.apply(cluster), Thread::startVirtualThread);
       TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 1);
 
       cluster.getSource().executeScript("crm", sourceSql);
@@ -256,6 +300,37 @@ class ViewRecoveryTest {
     return configText
         .replace("\ntables:\n", "\ntables:\n" + tables.indent(2))
         .replace("\nviews:\n", "\nviews:\n" + views.indent(2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "0.2.0 gave both multiranges one name, which now means that of the first source",
+      withExceptions = AssertionError.class)
+  void viewOfEarlierReleaseKeepsAConstantOfAMultirangeThatSourcesDefineDifferently() {
+    try (TestCluster cluster = TestCluster.startUnshared(1)) {
+      String schemaSql =
+          """
+          CREATE TYPE spanrange AS RANGE (subtype = %s);
+          CREATE TABLE spans AS SELECT '{[1,3)}'::spanmultirange AS s
+          """;
+      cluster.getSource().executeScript("crm", schemaSql.formatted("integer"));
+      TestPostgres.waitUntil(() -> cluster.runQuery(0, "TABLE crm.spans").equals("{[1,3)}"));
+      cluster.getSource().executeScript("sales", schemaSql.formatted("numeric"));
+      TestPostgres.waitUntil(() -> cluster.runQuery(0, "TABLE sales.spans").equals("{[1,3)}"));
+
+      String deparsedSql = "SELECT COALESCE(s, '{}'::public.spanmultirange) AS s FROM sales.spans";
+      long id = ViewTransaction.createId();
+      var view = new SavedView("all_spans", "root", deparsedSql, id, List.of());
+      cluster
+          .getCluster(0)
+          .getViewStore()
+          .commitTransaction(
+              new ViewTransaction(
+                  id, Map.of(view.name(), SavedView.ABSENT_VERSION), List.of(), List.of(view)));
+
+      TestPostgres.waitUntil(() -> !cluster.runQuery(0, "TABLE all_spans").startsWith("42P01"));
+      assertThat(cluster.runQuery(0, "TABLE all_spans")).isEqualTo("{[1,3)}");
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.config.ViewConfig;
 import io.crosswind.server.execution.worker.Assignment;
+import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
@@ -128,6 +129,10 @@ final class QueryAttempt {
 
   boolean isStoredAndRunning() {
     return context.storedAttempt() > 0 && outcome == null;
+  }
+
+  AnalyzedQuery getAnalyzedQuery() {
+    return query.request().query();
   }
 
   List<ResultColumn> getColumns() {

@@ -1,16 +1,24 @@
 package io.crosswind.server.execution.coordinator;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.Column;
+import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.query.RunningQuery;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers an attempt's rows to a connected client. */
@@ -18,11 +26,14 @@ final class StreamedQuery implements RunningQuery {
   /** A longer interval between two reads is the client's delay. */
   private static final long MIN_PAUSE_NANOS = Duration.ofMillis(200).toNanos();
 
+  private static final int FIRST_USER_OID = 16_384;
+
   private final QueryAttempt attempt;
   private final CancellationToken cancellation;
   private final CancellationToken.Registration clientCancellation;
   private BatchSource rows;
   private boolean hasReturnedRows;
+  private boolean allowsRestoredRowTypes;
   private boolean isExhausted;
   private long returnNanos;
 
@@ -54,6 +65,11 @@ final class StreamedQuery implements RunningQuery {
   @Override
   public QueryReport getReport() {
     return attempt.getReport();
+  }
+
+  @Override
+  public void allowRestoredRowTypes() {
+    allowsRestoredRowTypes = true;
   }
 
   @Override
@@ -94,9 +110,11 @@ final class StreamedQuery implements RunningQuery {
         if (hasReturnedRows) {
           throw failure;
         }
-        List<ResultColumn> describedColumns = attempt.getColumns();
+        AnalyzedQuery previous = attempt.getAnalyzedQuery();
         attempt.restartExecution(failure);
-        if (!attempt.getColumns().equals(describedColumns)) {
+        if (!attempt.getColumns().equals(previous.columns())
+            && !(allowsRestoredRowTypes
+                && differsOnlyInRestoredRowTypes(previous, attempt.getAnalyzedQuery()))) {
           throw new QueryException(
               QueryError.of(
                       SqlState.SERIALIZATION_FAILURE,
@@ -106,5 +124,32 @@ final class StreamedQuery implements RunningQuery {
         rows = attempt.openResult();
       }
     }
+  }
+
+  /** The analysis creates a restored table's row type in {@code pg_temp}, with a new OID. */
+  private static boolean differsOnlyInRestoredRowTypes(
+      AnalyzedQuery previous, AnalyzedQuery current) {
+    return current.catalog().viewColumns().keySet().stream()
+            .anyMatch(name -> name.schema().equals("pg_temp"))
+        && mapTableColumns(previous).equals(mapTableColumns(current))
+        && previous.columns().size() == current.columns().size()
+        && Streams.zip(
+                previous.columns().stream(),
+                current.columns().stream(),
+                StreamedQuery::hasSameTextFormat)
+            .allMatch(Boolean::booleanValue);
+  }
+
+  private static Map<TableName, List<Column>> mapTableColumns(AnalyzedQuery query) {
+    return Maps.transformValues(
+        Maps.filterKeys(query.catalog().tables(), query.tables()::contains), LogicalTable::columns);
+  }
+
+  /** The row type of a view over a restored table becomes {@code record}. */
+  private static boolean hasSameTextFormat(ResultColumn previous, ResultColumn current) {
+    return previous.name().equals(current.name())
+        && (previous.type().equals(current.type())
+            || (Integer.toUnsignedLong(previous.typeOid()) >= FIRST_USER_OID
+                && Set.of("record", "record[]").contains(current.type().name())));
   }
 }
