@@ -65,3 +65,18 @@ After the second fix of bug-K35.md, on the same cores of a busy machine. Only `s
 | 2x | 59 | 0 | 7.9 | 52 | 95% | Passed |
 | 5x | 56 | 0 | 10.0 | 221 | 89% | Passed |
 | 10x, three times | 54, 56, 57 | 0 | 14.2, 10.1, 9.0 | 501, 499, 498 | 97, 84, 81% | Passed |
+
+## Fourth run
+
+With the fix of bug-slow-start-estimates.md, before its limit was confined to a slow start, on six cores of a busy machine. `source`, `link` and `source_link` were not repeated.
+
+| Load | Late of accepted at 2x, 5x and 10x | Goodput | Verdict |
+|---|---|---|---|
+| `node_cpu` | 0 of 87, 69 and 61 | 75, 69, 56% | Passed |
+| `private_postgres` | 0 of 29, 36 and 45 | 136, 129, 171% | Passed |
+| `heap` | 0 of 55, 0 of 50, 5 of 57 | 97, 66, 45% | **Failed** at 10x |
+
+`steady` had no refusal and a median estimate error of 4%. Its three bursts and three of `dashboard` had no refusal, and ended after 3.0 to 6.4 s.
+
+Without the fix, `heap` at 10x had 0 of 46 and 0 of 53 late. That run measured a capacity of 1.3 queries a second instead of 2.9, so it offered under half the load.
+Its second cell reported a wrong answer 0.3 s after a timeout had begun to stop the testbed, and was not repeated.

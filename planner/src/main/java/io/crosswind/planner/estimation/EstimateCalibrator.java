@@ -41,10 +41,19 @@ public final class EstimateCalibrator {
   private final SampleWindow commitSeconds = new SampleWindow(9);
   private final SequencedMap<QueryEstimate, Double> startSecondsByQuery = new LinkedHashMap<>();
   private boolean hasCommitted;
+  private int deferredQueryCount;
+
+  /**
+   * Adds {@code countChange} to the queries that wait for admission. No concurrency level includes
+   * them, so no sample is taken while there are any.
+   */
+  public void addDeferredQueries(int countChange) {
+    deferredQueryCount += countChange;
+  }
 
   /** The first commit loads classes and opens files, so its time is not typical. */
   public void recordCommit(double seconds) {
-    if (hasCommitted && computeConcurrencyLevel() == 0) {
+    if (hasCommitted && deferredQueryCount == 0 && computeConcurrencyLevel() == 0) {
       commitSeconds.addSample(seconds);
     }
     hasCommitted = true;
@@ -93,7 +102,8 @@ public final class EstimateCalibrator {
   public void recordQuery(QueryEstimate estimate, double actualSeconds) {
     startSecondsByQuery.remove(estimate);
     // Otherwise a burst that began after this query delayed it.
-    if (estimate.concurrencyLevel() > 0 || computeConcurrencyLevel() == 0) {
+    if (deferredQueryCount == 0
+        && (estimate.concurrencyLevel() > 0 || computeConcurrencyLevel() == 0)) {
       double remainingSeconds = Math.max(1e-4, actualSeconds - estimate.elapsedSeconds());
       getLogErrors(estimate.concurrencyLevel(), estimate.modelSeconds())
           .addSample(Math.log(remainingSeconds / estimate.modelSeconds()));

@@ -31,6 +31,23 @@ class EstimateCalibratorTest {
   }
 
   @Test
+  void ignoresSamplesWhileQueriesWaitForAdmission() {
+    var newCalibrator = new EstimateCalibrator();
+    QueryEstimate estimate = newCalibrator.estimateQuery(0, PREDICTION, 0);
+    newCalibrator.addDeferredQueries(196);
+    for (int index = 0; index < 4; index++) {
+      newCalibrator.recordCommit(1.2);
+      newCalibrator.recordQuery(estimate, 2);
+    }
+    newCalibrator.addDeferredQueries(-196);
+    assertThat(newCalibrator.estimateQuery(0, PREDICTION, 0)).isEqualTo(estimate);
+
+    newCalibrator.recordQuery(estimate, 2);
+    assertThat(newCalibrator.estimateQuery(0, PREDICTION, 0).seconds())
+        .isGreaterThan(estimate.seconds());
+  }
+
+  @Test
   void predictsBurstFromEarlierBurst() {
     runBurst(200, 0.08, 2);
     assertThat(runBurst(200, 0.08, 2).get(100).seconds()).isCloseTo(2, withinPercentage(10));

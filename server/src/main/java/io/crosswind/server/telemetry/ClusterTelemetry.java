@@ -226,6 +226,12 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   }
 
   @Override
+  public synchronized void addDeferredQueries(int countChange) {
+    calibrator.addDeferredQueries(countChange);
+    sites.recordDeferral();
+  }
+
+  @Override
   public synchronized void recordCommit(double seconds) {
     calibrator.recordCommit(seconds);
   }

@@ -34,6 +34,10 @@ final class LocalSites {
     node = new NodeMonitor();
   }
 
+  void recordDeferral() {
+    node.recordDeferral();
+  }
+
   StageTracker trackStage(Stage stage) {
     return switch (stage.site()) {
       case Site.Node _ -> node.trackStage(stage);

@@ -44,6 +44,9 @@ public interface Telemetry {
   /** Records that the query with {@code estimate} was accepted. */
   void recordStart(QueryEstimate estimate);
 
+  /** Adds {@code countChange} to the number of planned queries that wait for admission. */
+  void addDeferredQueries(int countChange);
+
   /** Records how long saving a query in the log took. */
   void recordCommit(double seconds);
 

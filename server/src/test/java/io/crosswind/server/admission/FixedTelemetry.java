@@ -102,6 +102,9 @@ final class FixedTelemetry implements Telemetry {
   public void recordStart(QueryEstimate estimate) {}
 
   @Override
+  public void addDeferredQueries(int countChange) {}
+
+  @Override
   public void recordCommit(double seconds) {}
 
   @Override

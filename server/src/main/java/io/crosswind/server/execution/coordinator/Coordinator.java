@@ -291,10 +291,15 @@ public final class Coordinator implements QueryService, AutoCloseable {
       timeoutMillis = Math.min(timeoutMillis, request.timeoutMillis());
     }
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.receivedNanos());
-    cancellation.await(
-        permit
-            .getGrant()
-            .completeOnTimeout(false, timeoutMillis - elapsedMillis, TimeUnit.MILLISECONDS));
+    services.telemetry().addDeferredQueries(1);
+    try {
+      cancellation.await(
+          permit
+              .getGrant()
+              .completeOnTimeout(false, timeoutMillis - elapsedMillis, TimeUnit.MILLISECONDS));
+    } finally {
+      services.telemetry().addDeferredQueries(-1);
+    }
   }
 
   private PlannedQuery planSubmission(
