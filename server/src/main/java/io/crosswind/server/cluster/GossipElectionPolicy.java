@@ -23,9 +23,7 @@ record GossipElectionPolicy(GossipMembership membership) implements ElectionPoli
   @Override
   public boolean isElectable(LogPosition lastPosition, boolean isLocalLogIncomplete) {
     return membership.isViewComplete(VOTE_DELAY)
-        && membership
-            .findStatus(membership.getLocalNode())
-            .flatMap(status -> findLastPosition(status.role()))
+        && findLocalPosition()
             .filter(localPosition -> hasForked(localPosition, lastPosition))
             .isEmpty()
         && membership.listCommittedPositions().stream()
@@ -70,9 +68,21 @@ record GossipElectionPolicy(GossipMembership membership) implements ElectionPoli
     return role.hasLog()
         && findLastPosition(role)
             .map(position ->
-                (supersedes(position, lastPosition) || hasForked(position, lastPosition))
+                (supersedes(position, lastPosition) || isPreferredFork(position, lastPosition))
                     && canCampaign(node, role))
             .orElse(isLocalLogIncomplete || isStarting);
+  }
+
+  /** A voter that has the upgraded log cannot vote for a fork, so it does not wait for one. */
+  private boolean isPreferredFork(LogPosition position, LogPosition upgraded) {
+    return hasForked(position, upgraded)
+        && findLocalPosition().filter(local -> local.logId() == upgraded.logId()).isEmpty();
+  }
+
+  private Optional<LogPosition> findLocalPosition() {
+    return membership
+        .findStatus(membership.getLocalNode())
+        .flatMap(status -> findLastPosition(status.role()));
   }
 
   private boolean supersedes(LogPosition position, LogPosition other) {

@@ -334,6 +334,29 @@ class LogRecoveryTest {
 
   @Test
   void keepsTheQueriesOfADowngradeIfOneDowngradedVoterIsRestoredAgain() throws IOException {
+    downgradeTwoVotersAndRestoreOne();
+
+    startNodes("n0", "n2");
+    assertThat(listCandidatesOfRestoredVoter()).containsExactly("n0");
+    startNodes("n1");
+    assertSaved("downgraded", VOTERS);
+  }
+
+  @Test
+  void upgradedMajorityElectsALeaderBesideADowngradedVoter() throws IOException {
+    downgradeTwoVotersAndRestoreOne();
+    startNodes("n1", "n2");
+    saveQuery("n2", "without n0", "SELECT 1");
+    stopNodes("n1", "n2");
+
+    startNodes("n0", "n2");
+    waitUntil(() -> getMembership("n2").isVoterRunning("n0"));
+    startNodes("n1");
+    assertSaved("without n0", "n1", "n2");
+  }
+
+  /** Leaves stopped voters: n0 is downgraded, n1 has its backup, and n2 has the upgraded log. */
+  private void downgradeTwoVotersAndRestoreOne() throws IOException {
     upgradeAndRestoreTwoVoters(/* missesFirstElection= */ false);
     // The second start reaches the upgrade's first term even if that followed a failed election.
     for (String id : List.of("restored", "downgraded")) {
@@ -343,11 +366,6 @@ class LogRecoveryTest {
     }
     Files.delete(directory.resolve("n0", "query-log", "log-id"));
     restoreBackups("n1");
-
-    startNodes("n0", "n2");
-    assertThat(listCandidatesOfRestoredVoter()).containsExactly("n0");
-    startNodes("n1");
-    assertSaved("downgraded", VOTERS);
   }
 
   @Test
