@@ -196,6 +196,25 @@ class SourceConnectionTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a gateway cannot terminate the backends of another role",
+      withExceptions = AssertionError.class)
+  void takeoverFromAnUnresponsiveGatewayClosesTheConnectionsOfThePreviousRole() throws IOException {
+    try (var proxy = new TestProxy(server.getPort(), Duration.ZERO);
+        var older = new TestGateway(TestGateway.createConfig(directory, proxy.getPort(), 20), 1);
+        SnapshotLease lease = older.openSnapshot()) {
+      assertThat(queryValue(lease, "TABLE public.t")).isEqualTo("1");
+      changeRole(older, "sixth_reader");
+      proxy.holdDisconnections();
+
+      try (var newer = new TestGateway(older.gateway.getConfig(), 2)) {
+        assertThat(queryValue(newer.openSnapshot(), "TABLE public.t")).isEqualTo("1");
+        assertThat(countConnections("reader")).as("connections of the previous role").isZero();
+      }
+    }
+  }
+
   private long countConnections(String role) {
     return server.queryLong(
         "SELECT count(*) FROM pg_stat_activity WHERE usename = '%s'".formatted(role));
