@@ -2,6 +2,7 @@ package io.crosswind.server.analysis;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
+import com.google.common.collect.Sets;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.lexer.SqlLexer;
@@ -39,6 +40,8 @@ public final class ColumnBindingCheck {
   private static final int COMMON_TABLE = 6;
   private static final int GROUP = 9;
 
+  private static final int EXISTS_SUBLINK = 0;
+  private static final int SETOP_UNION = 1;
   private static final long FIRST_USER_OID = 16_384;
   private static final String INVALID_OBJECT_DEFINITION = "42P17";
   private static final Set<String> CLAUSE_TERMINATORS =
@@ -93,6 +96,8 @@ public final class ColumnBindingCheck {
 
   private record ScopedNode(TreeNode node, QueryLevel level) {}
 
+  private record RowColumn(String name, boolean isFromMutableWildcard) {}
+
   private ColumnBindingCheck(String sql, Predicate<String> isValidSql) {
     this.sql = sql;
     this.isValidSql = isValidSql;
@@ -123,7 +128,10 @@ public final class ColumnBindingCheck {
       switch (node.tag()) {
         case "VAR" -> check.checkVariable(node, scoped.level());
         case "JOINEXPR" -> check.checkJoin(node, scoped.level());
+        case "SUBLINK" -> check.checkRowComparison(node, scoped.level());
         case "QUERY" -> {
+          check.checkDistinct(scoped.level());
+          check.checkSetOperations(scoped.level());
           check.checkAliasLists(scoped.level());
           check.checkKeysOfWildcard(scoped.level());
           check.checkGroupAliases(scoped.level());
@@ -300,6 +308,132 @@ public final class ColumnBindingCheck {
         INVALID_OBJECT_DEFINITION,
         "the column aliases of \"%s\" depend on the order of a table's columns; a configured view must select those by name"
             .formatted(alias));
+  }
+
+  private void checkDistinct(QueryLevel level) {
+    TreeNode query = level.query();
+    TreeNode sublink = level.parent() == null ? null : level.parent().sublink();
+    boolean ignoresDuplicates =
+        sublink != null
+            && sublink.getInt("subLinkType") == EXISTS_SUBLINK
+            && !query.hasField("limitOffset");
+    if (query.hasField("distinctClause")
+        && !query.isTrue("hasDistinctOn")
+        && !ignoresDuplicates
+        && findMutableWildcard(level) >= 0) {
+      throw createImplicitKeyError("DISTINCT");
+    }
+  }
+
+  /** One branch without a wildcard fixes the number of columns that a set operation compares. */
+  private void checkSetOperations(QueryLevel level) {
+    if (!level.query().hasField("setOperations")) {
+      return;
+    }
+    List<TreeNode> nodes = new ArrayList<>(List.of(level.query().getNode("setOperations")));
+    for (int index = 0; index < nodes.size(); index++) {
+      TreeNode node = nodes.get(index);
+      if (node.hasField("larg")) {
+        nodes.add(node.getNode("larg"));
+        nodes.add(node.getNode("rarg"));
+      }
+    }
+    List<List<RowColumn>> rows = new ArrayList<>();
+    Set<TreeNode> mutableNodes = Sets.newIdentityHashSet();
+    for (TreeNode node : nodes.reversed()) {
+      if (!node.hasField("larg")) {
+        var branch =
+            new QueryLevel(level.getEntry(node.getInt("rtindex")).getNode("subquery"), level);
+        rows.add(listOutputColumns(branch));
+        if (findMutableWildcard(branch) >= 0) {
+          mutableNodes.add(node);
+        }
+      } else if (mutableNodes.contains(node.getNode("larg"))
+          && mutableNodes.contains(node.getNode("rarg"))) {
+        if (node.getInt("op") != SETOP_UNION || !node.isTrue("all")) {
+          throw createImplicitKeyError("UNION, INTERSECT or EXCEPT");
+        }
+        mutableNodes.add(node);
+      }
+    }
+    checkColumnAlignment(rows);
+  }
+
+  private static QueryException createImplicitKeyError(String operation) {
+    return new QueryException(
+        INVALID_OBJECT_DEFINITION,
+        "%s depends on all columns of *; a configured view must select those by name"
+            .formatted(operation));
+  }
+
+  private void checkRowComparison(TreeNode sublink, QueryLevel level) {
+    TreeNode test = sublink.findNode("testexpr");
+    if (test == null || !(test.hasTag("BOOLEXPR") || test.hasField("largs"))) {
+      return;
+    }
+    Stream<TreeNode> operands =
+        test.hasField("largs")
+            ? test.getNodes("largs").stream()
+            : test.getNodes("args").stream()
+                .map(comparison -> comparison.getNodes("args").getFirst());
+    List<List<RowColumn>> rows =
+        List.of(
+            operands.map(operand -> describeOperand(operand, level)).toList(),
+            listOutputColumns(new QueryLevel(sublink.getNode("subselect"), level)));
+    if (rows.stream().allMatch(row -> row.stream().anyMatch(RowColumn::isFromMutableWildcard))) {
+      throw createImplicitKeyError("a row comparison");
+    }
+    checkColumnAlignment(rows);
+  }
+
+  private RowColumn describeOperand(TreeNode value, QueryLevel level) {
+    if (value.hasTag("RELABELTYPE") || value.hasTag("COERCEVIAIO")) {
+      return describeOperand(value.getNode("arg"), level);
+    }
+    if (value.hasTag("FUNCEXPR") && value.getNodes("args").size() == 1) {
+      return describeOperand(value.getNodes("args").getFirst(), level);
+    }
+    return new RowColumn(getColumnName(value, level), isFromMutableWildcard(value, level));
+  }
+
+  private List<RowColumn> listOutputColumns(QueryLevel level) {
+    if (level.query().hasField("setOperations")) {
+      return listOutputColumns(new QueryLevel(level.getEntry(1).getNode("subquery"), level));
+    }
+    List<TreeNode> targets = level.query().getNodes("targetList");
+    return IntStream.range(0, targets.size())
+        .filter(index -> !targets.get(index).isTrue("resjunk"))
+        .mapToObj(index ->
+            new RowColumn(
+                targets.get(index).getString("resname"),
+                isFromMutableWildcard(getTargetValue(level, index), level)))
+        .toList();
+  }
+
+  /**
+   * PostgreSQL matches the columns of {@code rows} by position. Throws 42P17 unless each column of
+   * a wildcard also matches by name, which a reordered table does not.
+   */
+  private static void checkColumnAlignment(List<List<RowColumn>> rows) {
+    int columnCount = rows.getFirst().size();
+    if (columnCount == 1) {
+      return;
+    }
+    for (int index = 0; index < columnCount; index++) {
+      Set<String> names = new HashSet<>();
+      String wildcardName = null;
+      for (List<RowColumn> row : rows) {
+        RowColumn column = row.get(index);
+        names.add(column.name());
+        wildcardName = column.isFromMutableWildcard() ? column.name() : wildcardName;
+      }
+      if (wildcardName != null && names.size() > 1) {
+        throw new QueryException(
+            INVALID_OBJECT_DEFINITION,
+            "column \"%s\" of * is matched by position with a column of another name; a configured view must select it by name"
+                .formatted(wildcardName));
+      }
+    }
   }
 
   /** A wildcard supplies output columns, which keys can reference by name or position. */
@@ -498,8 +632,7 @@ public final class ColumnBindingCheck {
           entry.getNodes("functions").stream()
               .filter(function -> function.getInt("funccolcount") > 1)
               .map(function -> function.getNode("funcexpr"))
-              .anyMatch(call ->
-                  !call.hasTag("FUNCEXPR") || call.getOid("funcresulttype") >= FIRST_USER_OID);
+              .anyMatch(ColumnBindingCheck::hasMutableRowType);
       case COMMON_TABLE -> {
         QueryLevel owner = level.getAncestor(entry.getInt("ctelevelsup"));
         yield owner.query().getNodes("cteList").stream()
@@ -523,19 +656,34 @@ public final class ColumnBindingCheck {
     Set<List<Integer>> visitedEntries = new HashSet<>();
     for (int index = 0; index < targets.size(); index++) {
       TreeNode value = getTargetValue(level, index);
-      if (value.hasTag("FIELDSELECT") && hasFieldWildcard()) {
+      boolean isVisited =
+          isWildcardVariable(value)
+              && !visitedEntries.add(List.of(value.getInt("varlevelsup"), value.getInt("varno")));
+      if (!isVisited && isFromMutableWildcard(value, level)) {
         return index;
-      }
-      // The variables of TABLE have no location.
-      if (value.hasTag("VAR") && (findTokenIndex(value) < 0 || isWildcard(findTokenIndex(value)))) {
-        QueryLevel owner = level.getAncestor(value.getInt("varlevelsup"));
-        if (visitedEntries.add(List.of(value.getInt("varlevelsup"), value.getInt("varno")))
-            && hasMutableColumns(owner.getEntry(value.getInt("varno")), owner)) {
-          return index;
-        }
       }
     }
     return -1;
+  }
+
+  private boolean isFromMutableWildcard(TreeNode value, QueryLevel level) {
+    if (value.hasTag("FIELDSELECT")) {
+      return hasMutableRowType(value.getNode("arg")) && hasFieldWildcard();
+    }
+    if (!isWildcardVariable(value)) {
+      return false;
+    }
+    QueryLevel owner = level.getAncestor(value.getInt("varlevelsup"));
+    return hasMutableColumns(owner.getEntry(value.getInt("varno")), owner);
+  }
+
+  private boolean isWildcardVariable(TreeNode value) {
+    // The variables of TABLE have no location.
+    return value.hasTag("VAR") && (findTokenIndex(value) < 0 || isWildcard(findTokenIndex(value)));
+  }
+
+  private static boolean hasMutableRowType(TreeNode value) {
+    return !value.hasTag("FUNCEXPR") || value.getOid("funcresulttype") >= FIRST_USER_OID;
   }
 
   /**

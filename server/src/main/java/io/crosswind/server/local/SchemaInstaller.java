@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,9 @@ final class SchemaInstaller {
   private final Map<TableName, Long> rowCounts = new HashMap<>();
 
   private final Map<TableName, LogicalSchema.View> installedViews = new HashMap<>();
+
+  /** For each configured view, the views whose rows or row types it uses. */
+  private final Map<TableName, List<TableName>> inputViewNames = new HashMap<>();
 
   SchemaInstaller(LocalServer server, QueryAnalyzer analyzer, SessionSettings viewSettings) {
     this.server = server;
@@ -88,6 +92,7 @@ final class SchemaInstaller {
     Map<TableName, Long> oids = readRelationOids();
     installedTables.keySet().forEach(name -> schema.relationNames().put(oids.get(name), name));
     installedViews.keySet().retainAll(oids.keySet());
+    inputViewNames.keySet().retainAll(installedViews.keySet());
     Set<TableName> changedViews = new HashSet<>();
     for (ViewDefinition definition : views) {
       TableName name = ViewEditor.qualifyName(definition.name());
@@ -96,8 +101,9 @@ final class SchemaInstaller {
       if (hasSameTables
           && view != null
           && view.definition().equals(definition)
-          && view.query().relations().stream()
-              .map(NamedRelation::name)
+          && Stream.concat(
+                  view.query().relations().stream().map(NamedRelation::name),
+                  inputViewNames.getOrDefault(name, List.of()).stream())
               .allMatch(input ->
                   !changedViews.contains(input)
                       && (installedTables.containsKey(input)
@@ -260,6 +266,9 @@ final class SchemaInstaller {
       editor.createOrReplaceView(definition.name(), List.of(), sql, settings);
     }
     TypeBindings.checkView(editor, definition, sql, schema.catalog());
+    if (isConfigured) {
+      inputViewNames.put(name, readInputViewNames(editor, name, schema));
+    }
     long oid =
         editor
             .queryCatalog("SELECT to_regclass($1)::oid", SqlText.quoteTableName(name))
@@ -270,6 +279,24 @@ final class SchemaInstaller {
     installedViews.put(name, view);
     schema.relationNames().put(oid, name);
     schema.views().put(name, view);
+  }
+
+  /** Throws 42P01 if the configured view {@code name} depends on a saved view or a later one. */
+  private List<TableName> readInputViewNames(
+      ViewEditor editor, TableName name, LogicalSchema schema) {
+    List<TableName> inputs =
+        editor.listInputNames(SqlText.quoteTableName(name)).stream()
+            .filter(installedViews::containsKey)
+            .toList();
+    for (TableName input : inputs) {
+      if (!schema.views().containsKey(input)) {
+        throw new QueryException(
+            SqlState.UNDEFINED_TABLE,
+            "its input \"%s\" is neither a table nor an earlier configured view"
+                .formatted(input.name()));
+      }
+    }
+    return inputs;
   }
 
   private Map<TableName, Long> readRelationOids() {

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +26,8 @@ class ConfiguredViewTest {
   private static final String AVAILABLE = "available";
   private static final String FILTER_SQL =
       "SELECT note FROM orders WHERE customer IN (SELECT customer FROM %s)";
+  private static final String SINGLE_COLUMN_SQL =
+      "SELECT note FROM orders WHERE customer IN (TABLE consents)";
   private static final Catalog CATALOG =
       createCatalog("id integer", "customer integer", "day date", "c text", "to_json json");
   private static final Catalog MIGRATED_CATALOG = createCatalog("id integer", "renamed integer");
@@ -76,6 +79,12 @@ class ConfiguredViewTest {
       SELECT * FROM orders GROUP BY id, ROLLUP (2)
       SELECT (COALESCE(o.*)).* FROM orders o ORDER BY 2
       SELECT item ->> 'k' FROM consents, json_array_elements(to_json) item
+      SELECT count(*) FROM (SELECT DISTINCT * FROM orders) o
+      SELECT count(*) FROM (SELECT * FROM orders UNION SELECT * FROM orders) o
+      SELECT day FROM (TABLE orders INTERSECT ALL TABLE orders) o
+      SELECT id, customer, day, note FROM orders UNION ALL (TABLE orders EXCEPT TABLE orders)
+      SELECT id FROM orders o WHERE ROW(o.*) IN (TABLE orders)
+      SELECT id FROM orders o WHERE ROW(o.*) IN (SELECT customer, id, day, note FROM orders)
       """;
 
   private static final String STABLE_QUERIES =
@@ -113,6 +122,26 @@ class ConfiguredViewTest {
       SELECT day FROM (SELECT * FROM orders ORDER BY id LIMIT 1) o ORDER BY 1
       SELECT day FROM (TABLE orders ORDER BY id LIMIT 1) o GROUP BY 1 ORDER BY 1
       SELECT item.value ->> 'k' FROM consents, json_array_elements(to_json) item
+      SELECT *, 'us' AS region FROM orders UNION ALL SELECT *, 'eu' FROM orders
+      SELECT DISTINCT * FROM (SELECT customer, day FROM orders) o
+      SELECT DISTINCT (json_each_text(to_json)).* FROM consents
+      WITH s AS (SELECT id, day FROM orders) TABLE s UNION TABLE s
+      SELECT id FROM orders o WHERE EXISTS (SELECT DISTINCT * FROM orders WHERE id = o.customer)
+      SELECT id FROM orders WHERE (id, customer) IN (SELECT customer, id FROM consents)
+      """;
+
+  /** Each query matches the columns (id, customer) of consents by position. */
+  private static final String POSITIONAL_QUERIES =
+      """
+      SELECT note FROM orders WHERE (id, customer) NOT IN (SELECT * FROM consents)
+      SELECT note FROM orders WHERE (id, customer) < (TABLE consents)
+      SELECT id FROM orders GROUP BY id, customer HAVING (id, customer) IN (TABLE consents)
+      SELECT id FROM consents s WHERE ROW(s.*) IN (SELECT id, customer FROM orders)
+      SELECT id, customer FROM orders EXCEPT SELECT * FROM consents
+      TABLE consents UNION SELECT id, customer FROM orders
+      SELECT id, customer FROM orders UNION ALL TABLE consents UNION ALL TABLE consents
+      SELECT id, customer FROM orders UNION TABLE consents UNION TABLE consents
+      SELECT id, customer FROM orders EXCEPT (TABLE consents UNION ALL TABLE consents LIMIT 1)
       """;
 
   @TempDir Path directory;
@@ -133,6 +162,11 @@ class ConfiguredViewTest {
       checkViews(database, MIGRATED_CATALOG, REBOUND_QUERIES, refusal);
       checkViews(database, CATALOG, REBOUND_QUERIES, AVAILABLE);
       checkViews(database, CATALOG, REFUSED_QUERIES, refusal);
+      checkViews(
+          database, createCatalog("id numeric", "customer bigint"), POSITIONAL_QUERIES, AVAILABLE);
+      checkViews(
+          database, createCatalog("customer bigint", "id numeric"), POSITIONAL_QUERIES, refusal);
+      checkViews(database, createCatalog("id integer"), SINGLE_COLUMN_SQL, AVAILABLE);
     }
   }
 
@@ -186,6 +220,25 @@ class ConfiguredViewTest {
     checkFailureAfterMigration("SELECT c FROM consents, orders");
   }
 
+  @Test
+  @ExpectedToFail(value = "no earlier binding is recorded", withExceptions = AssertionError.class)
+  void comparisonOfWholeRowsNeverLosesAColumn() {
+    checkFailureAfterMigration("SELECT count(DISTINCT o.*) FROM orders o");
+  }
+
+  @Test
+  @ExpectedToFail(value = "no earlier binding is recorded", withExceptions = AssertionError.class)
+  void wildcardOfOneColumnNeverBindsToAnotherColumn() {
+    try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
+      database.installCatalog(
+          createCatalog("customer integer"), Map.of("granted", SINGLE_COLUMN_SQL));
+      database.installCatalog(
+          createCatalog("carrier bigint"), Map.of("granted", SINGLE_COLUMN_SQL));
+
+      assertThat(describeView(database, "granted")).contains("is unavailable");
+    }
+  }
+
   private void checkFailureAfterMigration(String sql) {
     try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
       database.installCatalog(CATALOG, Map.of("granted", sql));
@@ -219,6 +272,35 @@ class ConfiguredViewTest {
       }
       assertThat(describeView(database, "granted", defineView(database, "unrelated")))
           .isEqualTo(AVAILABLE);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void savedViewNeverSuppliesARowType(boolean isSavedBeforeRemoval) {
+    try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
+      database.installCatalog(CATALOG, Map.of());
+      ViewDefinition saved =
+          database.defineView(
+              "fields", List.of(), "SELECT 0 AS id, 0 AS card", SETTINGS, QueryContext.EMPTY);
+      var granted =
+          new ViewDefinition(
+              "granted", "SELECT r.* FROM consents, json_populate_record(NULL::fields, to_json) r");
+      database.installCatalog(
+          CATALOG, ImmutableMap.of("fields", "SELECT 0 AS id", "granted", granted.sql()));
+      assertThat(describeView(database, "granted")).isEqualTo(AVAILABLE);
+      if (!isSavedBeforeRemoval) {
+        database.installCatalog(CATALOG, List.of(granted), Set.of("granted"));
+      }
+
+      database.installCatalog(CATALOG, List.of(granted, saved), Set.of("granted"));
+      assertThat(describeView(database, "granted")).contains("is unavailable");
+      database.installCatalog(
+          CATALOG, List.of(granted, saved, defineView(database, "unrelated")), Set.of("granted"));
+
+      assertThat(describeView(database, "granted")).contains("is unavailable");
+      assertThat(describeView(database, "granted", saved)).contains("is unavailable");
+      assertThat(describeView(database, "fields")).isEqualTo(AVAILABLE);
     }
   }
 
