@@ -13,3 +13,5 @@
 **Test.** `CasesTest` with `cases/subquery-order.sql`. `SubqueryOrderTest` has an expected failure for each order that is not covered, except for a user-defined aggregate, which was not compared.
 
 **Cost.** These consumers sort, so such a LIMIT reads its whole input. An order-sensitive aggregate over a sorted LATERAL subquery or a LATERAL function numbers the outer rows in one stage. A subquery that stays correlated runs for each outer row. None of this was measured.
+
+**Partly undone** for [exactness-71](bug-exactness-71.md), [exactness-72](bug-exactness-72.md) and [exactness-80](bug-exactness-80.md).

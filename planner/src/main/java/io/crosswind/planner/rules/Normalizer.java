@@ -75,9 +75,7 @@ public final class Normalizer {
     simplifyOperators();
     pushPredicates(false);
     // No condition moves below the row numbers that this rule adds, so it follows the pushdown.
-    applyRule(each ->
-        SortKeyPropagator.propagateKeys(
-            each, constraints, allocator, isEnabled(FALLIBLE_PUSHDOWN)));
+    applyRule(each -> SortKeyPropagator.propagateKeys(each, constraints, allocator));
     if (!isEnabled(Rewrite.ALL)) {
       applyRule(each -> Relations.rewrite(each, LateConditions::addBarrier));
       applyRule(each -> Relations.rewrite(each, LateConditions::preserveJoinOrder));

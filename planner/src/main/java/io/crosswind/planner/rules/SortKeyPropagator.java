@@ -91,19 +91,15 @@ final class SortKeyPropagator {
 
   /** Adds the keys of each order that passes a LATERAL join, a subquery's operator or UNION ALL. */
   static Relation propagateKeys(
-      Relation root,
-      Constraints constraints,
-      VariableAllocator allocator,
-      boolean allowsEarlyErrors) {
+      Relation root, Constraints constraints, VariableAllocator allocator) {
     var propagator =
         new SortKeyPropagator(
             constraints,
             allocator,
             (consumer, input) ->
                 input.mayLoseOrder()
-                    // A LIMIT with sort keys evaluates all rows of its input.
-                    && !(consumer instanceof Limit
-                        && Decorrelator.needsGuard(input.relation(), allowsEarlyErrors)));
+                    // With sort keys, these streaming operators would read their whole input.
+                    && !(consumer instanceof Limit || consumer instanceof Window));
     Relation rewritten = propagator.rewriteSubtree(root);
     return propagator.hasAddedKeys ? rewritten : root;
   }
@@ -162,9 +158,7 @@ final class SortKeyPropagator {
     if (!acceptsKeys(operator)) {
       return operator;
     }
-    // A LIMIT over unordered outer rows may return the rows of any of them.
-    SortedRows input =
-        deriveKeys(Relations.listInputs(operator).getFirst(), !(operator instanceof Limit));
+    SortedRows input = deriveKeys(Relations.listInputs(operator).getFirst());
     if (input.keys().isEmpty() || !needsKeys.test(operator, input)) {
       return operator;
     }
@@ -234,14 +228,6 @@ final class SortKeyPropagator {
   }
 
   private SortedRows deriveKeys(Relation relation) {
-    return deriveKeys(relation, true);
-  }
-
-  /**
-   * @param allowsUnorderedOuter whether to derive the order within each outer row of a LATERAL join
-   *     whose outer rows have none
-   */
-  private SortedRows deriveKeys(Relation relation, boolean allowsUnorderedOuter) {
     SortedRows rows =
         switch (relation) {
           case Sort sort -> new SortedRows(sort, sort.order(), false);
@@ -249,17 +235,14 @@ final class SortKeyPropagator {
               SortedRows.ofUnordered(limit);
           case Limit limit when !limit.order().isEmpty() ->
               new SortedRows(limit, limit.order(), false);
-          case Window window when window.partitionKeys().isEmpty() ->
-              deriveWindowKeys(window, allowsUnorderedOuter);
-          case Project project when !project.returnsSets() ->
-              inheritKeys(project, allowsUnorderedOuter);
-          case Filter _, Limit _, With _ -> inheritKeys(relation, allowsUnorderedOuter);
+          case Window window when window.partitionKeys().isEmpty() -> deriveWindowKeys(window);
+          case Project project when !project.returnsSets() -> inheritKeys(project);
+          case Filter _, Limit _, With _ -> inheritKeys(relation);
           case TableFunction _ -> numberRows(relation);
           case Values values when values.rows().size() > 1 -> numberRows(values);
-          case Join join when Relations.isDependent(join) ->
-              deriveJoinKeys(join, allowsUnorderedOuter);
+          case Join join when Relations.isDependent(join) -> deriveJoinKeys(join);
           case SetOperation union when union.operator() == SetOperator.UNION_ALL ->
-              deriveUnionKeys(union, allowsUnorderedOuter);
+              deriveUnionKeys(union);
           case CommonTableScan scan -> {
             SortedRows definition = definitionsByTableId.get(scan.tableId());
             yield definition == null || definition.keys().isEmpty()
@@ -271,9 +254,9 @@ final class SortKeyPropagator {
     return rows.keys().isEmpty() ? SortedRows.ofUnordered(relation) : rows;
   }
 
-  private SortedRows inheritKeys(Relation operator, boolean allowsUnorderedOuter) {
+  private SortedRows inheritKeys(Relation operator) {
     List<Relation> inputs = new ArrayList<>(Relations.listInputs(operator));
-    SortedRows input = deriveKeys(inputs.getLast(), allowsUnorderedOuter);
+    SortedRows input = deriveKeys(inputs.getLast());
     boolean mayJoin =
         Relations.hasSubquery(operator) && !SubqueryUnnester.isOrdered(inputs.getLast());
     inputs.set(inputs.size() - 1, input.relation());
@@ -291,11 +274,9 @@ final class SortKeyPropagator {
   }
 
   /** Prefers a {@code row_number} call to the input's keys, because it also orders their ties. */
-  private SortedRows deriveWindowKeys(Window window, boolean allowsUnorderedOuter) {
+  private SortedRows deriveWindowKeys(Window window) {
     SortedRows rows =
-        window.order().isEmpty()
-            ? inheritKeys(window, allowsUnorderedOuter)
-            : SortedRows.ofUnordered(window);
+        window.order().isEmpty() ? inheritKeys(window) : SortedRows.ofUnordered(window);
     List<SortKey> numbers =
         window.calls().stream()
             .filter(call -> call.routine().name().equals("row_number"))
@@ -330,21 +311,27 @@ final class SortKeyPropagator {
   }
 
   /** Returns the order of a nested loop. A row number separates tied outer rows. */
-  private SortedRows deriveJoinKeys(Join join, boolean allowsUnorderedOuter) {
-    SortedRows left = deriveKeys(join.left(), allowsUnorderedOuter);
-    SortedRows right =
-        (join.kind() == JoinKind.INNER || join.kind() == JoinKind.LEFT)
-                && (allowsUnorderedOuter || !left.keys().isEmpty() || mayRemoveSort(join.right()))
-            ? deriveKeys(join.right())
-            : SortedRows.ofUnordered(join.right());
-    if (!right.keys().isEmpty()) {
-      SortedRows numbered = numberRows(left.relation());
-      left =
-          new SortedRows(numbered.relation(), concatenateKeys(left.keys(), numbered.keys()), true);
+  private SortedRows deriveJoinKeys(Join join) {
+    SortedRows left = deriveKeys(join.left());
+    if (join.kind() == JoinKind.SEMI
+        || join.kind() == JoinKind.ANTI
+        || hasAtMostOneRow(join.right())) {
+      return new SortedRows(
+          new Join(join.kind(), left.relation(), join.right(), join.condition()),
+          left.keys(),
+          true);
     }
+    SortedRows right = deriveKeys(join.right());
+    // Without inner keys, the rows of one outer row tie, and a sort may reorder them. No join key
+    // or
+    // limit moves below the row number, so an unordered outer input gets it only for a lost sort.
+    if (right.keys().isEmpty() || (left.keys().isEmpty() && !mayRemoveSort(join.right()))) {
+      return SortedRows.ofUnordered(join);
+    }
+    SortedRows numbered = numberRows(left.relation());
     return new SortedRows(
-        new Join(join.kind(), left.relation(), right.relation(), join.condition()),
-        concatenateKeys(left.keys(), right.keys()),
+        new Join(join.kind(), numbered.relation(), right.relation(), join.condition()),
+        concatenateKeys(concatenateKeys(left.keys(), numbered.keys()), right.keys()),
         true);
   }
 
@@ -357,11 +344,14 @@ final class SortKeyPropagator {
   }
 
   /** Sorts by the index of the input, then by its keys, which are NULL in the other inputs. */
-  private SortedRows deriveUnionKeys(SetOperation union, boolean allowsUnorderedOuter) {
-    List<SortedRows> branches =
-        union.inputs().stream().map(input -> deriveKeys(input, allowsUnorderedOuter)).toList();
+  private SortedRows deriveUnionKeys(SetOperation union) {
+    List<SortedRows> branches = union.inputs().stream().map(input -> deriveKeys(input)).toList();
     int keyCount = branches.stream().mapToInt(branch -> branch.keys().size()).sum();
-    if (keyCount == 0 || keyCount > MAX_UNION_KEY_COUNT) {
+    // The rows of an input without keys tie, and a sort may reorder them.
+    boolean hasUnorderedInput =
+        branches.stream()
+            .anyMatch(branch -> branch.keys().isEmpty() && !hasAtMostOneRow(branch.relation()));
+    if (hasUnorderedInput || keyCount == 0 || keyCount > MAX_UNION_KEY_COUNT) {
       return SortedRows.ofUnordered(union);
     }
     List<SortKey> keys = new ArrayList<>();
@@ -387,6 +377,16 @@ final class SortKeyPropagator {
     List<Variable> columns = new ArrayList<>(union.columns());
     columns.addAll(Lists.transform(keys, SortKey::variable));
     return new SortedRows(new SetOperation(union.operator(), inputs, columns), keys, true);
+  }
+
+  private static boolean hasAtMostOneRow(Relation relation) {
+    return switch (relation) {
+      case Values values -> values.rows().size() <= 1;
+      case Limit limit -> limit.count().equals(Constant.ofBigint(1)) && !limit.hasTies();
+      case Filter filter -> hasAtMostOneRow(filter.input());
+      case Project project -> !project.returnsSets() && hasAtMostOneRow(project.input());
+      default -> Constraints.hasOneRow(relation);
+    };
   }
 
   private static SortKey replaceVariable(SortKey key, Variable variable) {

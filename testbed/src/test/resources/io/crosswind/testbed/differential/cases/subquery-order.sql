@@ -26,7 +26,6 @@ SELECT a.id, (SELECT array_agg(n) FROM (SELECT generate_series(id, id + 1) n FRO
 -- LATERAL keeps the order of both inputs.
 SELECT a.id, json_agg(q.id)::text FROM sorted_accounts a LEFT JOIN LATERAL (SELECT s.id FROM sorted_scans s WHERE s.account_id = a.id ORDER BY s.score DESC LIMIT 9) q ON true GROUP BY 1;
 SELECT a.id, array_agg(q.id) FROM sorted_accounts a, LATERAL (SELECT s.id FROM sorted_scans s WHERE s.account_id = a.id ORDER BY s.score DESC) q GROUP BY 1;
-SELECT q.id FROM sorted_accounts a, LATERAL (SELECT s.id FROM sorted_scans s WHERE s.account_id = a.id ORDER BY s.score DESC) q WHERE a.id = 3 LIMIT 2;
 SELECT array_agg(id * 10 + n) FROM (SELECT s.id FROM sorted_scans s ORDER BY s.score DESC) q, generate_series(1, id % 3) n;
 SELECT id, n FROM (SELECT s.id FROM sorted_scans s ORDER BY s.score DESC) q, generate_series(1, id % 3) n OFFSET 3 LIMIT 2;
 SELECT array_agg(id * 10 + n) FROM (SELECT id FROM generate_series(1, 5) id ORDER BY 1 DESC) q, generate_series(1, id) n;
@@ -40,7 +39,6 @@ SELECT ARRAY(SELECT (SELECT max(id) FROM sorted_scans WHERE score = n) FROM gene
 
 -- UNION ALL keeps the order of its inputs.
 SELECT array_agg(id) FROM (SELECT id FROM (SELECT s.id FROM sorted_scans s ORDER BY s.score DESC) q UNION ALL SELECT 0 UNION ALL (SELECT id FROM sorted_accounts ORDER BY id::text)) r;
-SELECT id FROM (SELECT s.id FROM sorted_scans s ORDER BY s.score DESC) q UNION ALL SELECT 0 LIMIT 2;
 SELECT ARRAY((SELECT id FROM generate_series(1, 5) id ORDER BY 1 DESC) UNION ALL SELECT 0);
 
 -- A sort is not pruned below a removed join, or below DISTINCT ON that sorts only by its keys.
@@ -50,3 +48,11 @@ SELECT DISTINCT ON (account_id) account_id, id FROM (SELECT * FROM sorted_scans 
 -- A LIMIT does not fail on a row after its last.
 SELECT (SELECT count(*) FROM sorted_scans WHERE id = n) / (3 - n) FROM generate_series(1, 5) n LIMIT 1;
 SELECT 6 / (3 - n) FROM generate_series(1, 5) n UNION ALL SELECT id FROM sorted_accounts LIMIT 1;
+
+-- An input without sort keys keeps its order.
+SELECT array_agg(n) FROM (SELECT id FROM sorted_accounts ORDER BY id DESC LIMIT 10) a, LATERAL (SELECT unnest(ARRAY[id + 2, id, id + 6]) n) r;
+SELECT generate_series(1, 20) UNION ALL (SELECT id FROM generate_series(1, 50) id ORDER BY id DESC) OFFSET 4 LIMIT 2;
+
+-- A LIMIT does not read its whole input.
+SET statement_timeout = '20s';
+SELECT count(*) FROM (SELECT generate_series(1, 10000000000) UNION ALL VALUES (1), (2) LIMIT 5) q;

@@ -1,0 +1,13 @@
+# exactness-80: incomplete sort keys reordered rows
+
+**Found by** independent tests of the fix of [exactness-60](bug-exactness-60.md).
+
+**How it showed.** `array_agg` over a sorted subquery and `LATERAL (SELECT unnest(tags))` permuted the elements, and a page of UNION ALL had other rows.
+
+**Cause.** An input without keys made its rows tie, and PostgreSQL's sort is unstable.
+
+**Fix.** `SortKeyPropagator` derives no keys for a join or a union with such an input of several rows.
+
+**Test.** `CasesTest` with `cases/subquery-order.sql`.
+
+**Cost.** An aggregate over a union of sorted and unsorted inputs loses the order again; see the expected failure of [exactness-72](bug-exactness-72.md). With `disabled_rewrites = 'all'`, the first query still permutes the elements if it has GROUP BY. That was not traced.
