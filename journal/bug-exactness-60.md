@@ -15,3 +15,5 @@
 **Cost.** These consumers sort, so such a LIMIT reads its whole input. An order-sensitive aggregate over a sorted LATERAL subquery or a LATERAL function numbers the outer rows in one stage. A subquery that stays correlated runs for each outer row. None of this was measured.
 
 **Partly undone** for [exactness-71](bug-exactness-71.md), [exactness-72](bug-exactness-72.md) and [exactness-80](bug-exactness-80.md).
+
+**A wrong test.** One case of `subquery-order.sql` filtered a sorted `WITH` query with `EXISTS`. With mixed versions, the reference itself returned those rows unsorted, so the case now filters with a correlated `count`.

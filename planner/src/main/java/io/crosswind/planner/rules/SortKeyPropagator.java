@@ -322,9 +322,9 @@ final class SortKeyPropagator {
           true);
     }
     SortedRows right = deriveKeys(join.right());
-    // Without inner keys, the rows of one outer row tie, and a sort may reorder them. No join key
-    // or
-    // limit moves below the row number, so an unordered outer input gets it only for a lost sort.
+    // Without inner keys, the rows of one outer row tie, and a sort may reorder them.
+    // No join key or limit moves below the row number, so an unordered outer input gets it only
+    // for a lost sort.
     if (right.keys().isEmpty() || (left.keys().isEmpty() && !mayRemoveSort(join.right()))) {
       return SortedRows.ofUnordered(join);
     }

@@ -32,7 +32,7 @@ SELECT array_agg(id * 10 + n) FROM (SELECT id FROM generate_series(1, 5) id ORDE
 
 -- A subquery that becomes a join keeps the order of a common table or a function.
 WITH q AS (SELECT id FROM sorted_scans ORDER BY score DESC LIMIT 50)
-SELECT array_agg(id) FROM q WHERE id > (SELECT min(id) FROM q) AND EXISTS (SELECT FROM sorted_scans s WHERE s.score = q.id);
+SELECT array_agg(id) FROM q WHERE id > (SELECT min(id) FROM q) AND (SELECT count(*) FROM sorted_scans s WHERE s.score = q.id) > 0;
 WITH q AS (SELECT id FROM sorted_scans ORDER BY score DESC LIMIT 50)
 SELECT ARRAY(SELECT (SELECT max(s.id) FROM sorted_scans s WHERE s.score = q.id) FROM q), ARRAY(TABLE q UNION ALL TABLE q), 65 IN (TABLE q);
 SELECT ARRAY(SELECT (SELECT max(id) FROM sorted_scans WHERE score = n) FROM generate_series(700, 1, -1) n);
