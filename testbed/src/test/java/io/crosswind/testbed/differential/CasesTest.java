@@ -24,8 +24,6 @@ import org.junit.jupiter.api.DynamicNode;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -125,29 +123,6 @@ class CasesTest {
       compareScript(
           fleet,
           "SET statement_timeout = '2s'; SELECT count(*) FROM orders o JOIN attributes a ON a.id = ANY (ARRAY[o.id, o.id + 1]); -- many plans");
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT n FROM generate_series(3, 3) k, LATERAL (SELECT n FROM scores WHERE n > k ORDER BY n DESC) q LIMIT 2;",
-        "(SELECT n FROM scores ORDER BY n DESC) UNION ALL SELECT 0 LIMIT 2;",
-        "SELECT n, row_number() OVER () FROM ((SELECT n FROM scores ORDER BY n DESC) UNION ALL SELECT 0) q;",
-        "SELECT array_agg(n) FROM ((SELECT n FROM scores ORDER BY n DESC) UNION ALL SELECT 0 FROM scores) q;"
-      })
-  @ExpectedToFail(
-      value = "sort keys would block a streaming operator, or reorder an unsorted input",
-      withExceptions = AssertionError.class)
-  void keepsTheOrderOfASubqueryAcrossLateralAndUnionAll(String sql) {
-    List<CaseFile> files = new ArrayList<>(CaseFile.readFiles(_ -> false));
-    files.add(
-        new CaseFile(
-            "scores",
-            List.of("-- at a b\nCREATE TABLE scores AS SELECT n FROM generate_series(1, 50) n"),
-            List.of()));
-    try (Fleet fleet = CaseFleet.startFleet(PostgresVersions.SAME, files)) {
-      compareScript(fleet, sql);
     }
   }
 

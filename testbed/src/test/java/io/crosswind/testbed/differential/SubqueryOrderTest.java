@@ -62,6 +62,34 @@ class SubqueryOrderTest {
     compareOrderedRows("SELECT id FROM " + UNION_ROWS + " WHERE 1000 / (id + 1) > 0 LIMIT 3");
   }
 
+  @Test
+  @ExpectedToFail(value = "no sort keys are added", withExceptions = AssertionError.class)
+  void keepsTheOrderForALimitAboveLateral() {
+    compareOrderedRows(
+        "SELECT id FROM generate_series(3, 3) k, LATERAL (SELECT id FROM sorted_scans WHERE id > k ORDER BY score DESC) q LIMIT 2");
+  }
+
+  @Test
+  @ExpectedToFail(value = "no sort keys are added", withExceptions = AssertionError.class)
+  void keepsTheOrderForALimitAboveAUnion() {
+    compareOrderedRows("SELECT id FROM " + UNION_ROWS + " LIMIT 2");
+  }
+
+  @Test
+  @ExpectedToFail(value = "no sort keys are added", withExceptions = AssertionError.class)
+  void keepsTheOrderForARowNumberAboveAUnion() {
+    compareOrderedRows("SELECT id, row_number() OVER () FROM " + UNION_ROWS + " ORDER BY id");
+  }
+
+  @Test
+  @ExpectedToFail(value = "no sort keys are added", withExceptions = AssertionError.class)
+  void keepsTheOrderBesideAnUnsortedInputOfAUnion() {
+    compareOrderedRows(
+        "SELECT array_agg(id) FROM (SELECT id FROM "
+            + SORTED_ROWS
+            + " UNION ALL SELECT 0 FROM sorted_scans) q");
+  }
+
   private void compareOrderedRows(String sql) {
     assertThat(runPsql(fleet.getNodes().getFirst().getSqlUrl(), sql))
         .isEqualTo(runPsql(fleet.getReference().getAdminUrl(), sql));
