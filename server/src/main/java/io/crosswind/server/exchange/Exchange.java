@@ -88,8 +88,9 @@ public interface Exchange {
   <Q, R> void registerCallHandler(Class<Q> type, BiFunction<String, Q, R> handler);
 
   /**
-   * Sends a request once. On timeout, or once the node is unreachable, the future fails with a
-   * transient QueryException (08006). The future never completes on the event loop.
+   * Sends a request once. On timeout, or once the node is unreachable or the request's transmission
+   * is lost, the future fails with a transient QueryException (08006), although the handler may
+   * have run. The future never completes on the event loop.
    */
   <R> CompletableFuture<R> call(String node, Object request, Class<R> type, Duration timeout);
 

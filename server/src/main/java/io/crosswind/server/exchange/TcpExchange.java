@@ -35,7 +35,11 @@ public final class TcpExchange implements Exchange, AutoCloseable {
 
   private record PendingCall(String node, CompletableFuture<Envelope> response) {
     void failResponse() {
-      response.completeExceptionally(new QueryException(createNodeError(node, "is unreachable")));
+      failResponse("is unreachable");
+    }
+
+    void failResponse(String problem) {
+      response.completeExceptionally(new QueryException(createNodeError(node, problem)));
     }
   }
 
@@ -132,7 +136,7 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   public Transmission send(String node, Object message, Priority priority) {
     return isLocal(node)
         ? sendThrough(node, null, message, priority)
-        : sendEnvelope(node, Envelope.wrapMessage(message, 0, priority));
+        : sendEnvelope(node, Envelope.wrapMessage(message, 0, priority), new Transmission());
   }
 
   @Override
@@ -268,7 +272,9 @@ public final class TcpExchange implements Exchange, AutoCloseable {
     CompletableFuture<R> result =
         response.thenApplyAsync(
             reply -> decodeResponse(reply, type), chooseExecutor(request.getClass()));
-    Transmission transmission = sendEnvelope(node, envelope);
+    Transmission transmission =
+        createCallTransmission(() -> call.failResponse("did not acknowledge the request"));
+    sendEnvelope(node, envelope, transmission);
     if (!isReachable(node)) {
       // No change of reachability would end this call.
       var _ =
@@ -288,9 +294,28 @@ public final class TcpExchange implements Exchange, AutoCloseable {
     return result;
   }
 
-  private Transmission sendEnvelope(String node, Envelope envelope) {
+  /**
+   * Runs {@code lossHandler} {@code ROUTE_TIMEOUT} after a loss. Until then the route can change,
+   * and a message can still arrive if the closed connection carried no part of it.
+   */
+  private static Transmission createCallTransmission(Runnable lossHandler) {
+    return new Transmission(() -> {
+      var _ =
+          Timeouts.scheduleTask(
+              Transport.ROUTE_TIMEOUT, () -> Thread.startVirtualThread(lossHandler));
+    });
+  }
+
+  /** Resends a lost {@code response} once. The caller ignores a duplicate. */
+  private void sendResponse(String node, Envelope response) {
+    sendEnvelope(
+        node,
+        response,
+        createCallTransmission(() -> sendEnvelope(node, response, new Transmission())));
+  }
+
+  private Transmission sendEnvelope(String node, Envelope envelope, Transmission transmission) {
     String relay = router.chooseRelay(node, envelope.payload().bytes().length);
-    var transmission = new Transmission();
     transport.runOnEventLoop(() -> transport.routeEnvelope(node, relay, envelope, transmission, 0));
     return transmission;
   }
@@ -299,7 +324,7 @@ public final class TcpExchange implements Exchange, AutoCloseable {
     if (envelope.callId() > 0) {
       Handler handler = handlers.get(envelope.typeId());
       chooseExecutor(handler == null ? Object.class : handler.type())
-          .execute(() -> sendEnvelope(sender, answerCall(sender, envelope)));
+          .execute(() -> sendResponse(sender, answerCall(sender, envelope)));
     } else if (envelope.callId() < 0) {
       PendingCall call = pendingCalls.get(-envelope.callId());
       if (call != null) {

@@ -18,6 +18,16 @@ public final class Transmission {
   }
 
   private final AtomicReference<State> state = new AtomicReference<>(State.QUEUED);
+  private final Runnable lossListener;
+
+  public Transmission() {
+    this(() -> {});
+  }
+
+  /** {@code lossListener} runs at most once, not after a withdrawal, and must not block. */
+  Transmission(Runnable lossListener) {
+    this.lossListener = lossListener;
+  }
 
   public State getState() {
     return Objects.requireNonNull(state.get());
@@ -44,6 +54,10 @@ public final class Transmission {
   }
 
   public void markLost() {
-    state.updateAndGet(current -> current == State.DELIVERED ? current : State.LOST);
+    State previous =
+        state.getAndUpdate(current -> current == State.DELIVERED ? current : State.LOST);
+    if (previous == State.QUEUED || previous == State.SENDING) {
+      lossListener.run();
+    }
   }
 }

@@ -9,6 +9,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /** Forwards loopback connections, and delays each segment by its connection's index. */
 final class LaneProxy implements AutoCloseable {
@@ -16,6 +17,7 @@ final class LaneProxy implements AutoCloseable {
   private final ServerSocket listener;
   private final Callable<Socket> targetConnector;
   private final IntFunction<Duration> segmentDelays;
+  private volatile Predicate<byte[]> resetCondition = _ -> false;
 
   LaneProxy(int port, Callable<Socket> targetConnector, IntFunction<Duration> segmentDelays)
       throws IOException {
@@ -27,6 +29,11 @@ final class LaneProxy implements AutoCloseable {
 
   int getPort() {
     return listener.getLocalPort();
+  }
+
+  /** A segment that matches {@code condition} is dropped, and its connection is closed. */
+  void setResetCondition(Predicate<byte[]> condition) {
+    resetCondition = condition;
   }
 
   @Override
@@ -58,6 +65,9 @@ final class LaneProxy implements AutoCloseable {
         target) {
       byte[] segment = new byte[1_400];
       for (int count; (count = source.getInputStream().read(segment)) >= 0; ) {
+        if (resetCondition.test(segment)) {
+          return false;
+        }
         Thread.sleep(segmentDelays.apply(index));
         target.getOutputStream().write(segment, 0, count);
       }

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Iterators;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.IntermittentFailure;
 import io.crosswind.server.config.CertificateAuthority;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigLoader;
@@ -18,12 +19,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -205,6 +210,101 @@ class TcpExchangeTest {
 
     assertThat(callEcho(caller, "n2")).isEqualTo("n0 sent 3 bytes");
     assertThat(caller.getLinkCounters("n2").isConnected()).isFalse();
+  }
+
+  @Test
+  void failsACallWhoseRequestIsLostBeforeItsTimeout() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 3, "sources: []");
+    try (LaneProxy proxy = startResettingProxy(config.getNode("n2"))) {
+      TcpExchange caller = startProxiedCaller(config, proxy);
+
+      assertThat(
+              caller.call(
+                  "n2", new Request.Echo(createLargePayload()), String.class, Duration.ofHours(1)))
+          .failsWithin(TIMEOUT)
+          .withThrowableOfType(ExecutionException.class)
+          .withMessageContaining("node n2 did not acknowledge the request");
+    }
+  }
+
+  @Test
+  void resendsALostResponseWithoutRunningTheHandlerAgain() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 3, "sources: []");
+    try (LaneProxy proxy = startResettingProxy(config.getNode("n2"))) {
+      TcpExchange caller = startProxiedCaller(config, proxy);
+      byte[] payload = createLargePayload();
+      var callCount = new AtomicInteger();
+      exchanges
+          .getLast()
+          .registerCallHandler(
+              Numbered.class, (_, _) -> new Numbered(callCount.incrementAndGet(), payload));
+
+      Numbered response =
+          caller.call("n2", new Numbered(0, new byte[0]), Numbered.class, TIMEOUT).join();
+
+      assertThat(response.number()).isEqualTo(1);
+      assertThat(response.bytes()).isEqualTo(payload);
+    }
+  }
+
+  @Test
+  @IntermittentFailure("control messages are not acknowledged, so their loss is not detected")
+  void endsACallWhoseSmallResponseIsLostBeforeItsTimeout() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 3, "sources: []");
+    NodeConfig target = config.getNode("n2");
+    var segmentDelay = new AtomicReference<Duration>(Duration.ZERO);
+    CompletableFuture<Boolean> response;
+    try (var proxy =
+        new LaneProxy(
+            TestConfigs.findFreePort(),
+            () -> new Socket(target.host(), target.clusterPort()),
+            _ -> segmentDelay.get())) {
+      TcpExchange caller = startProxiedCaller(config, proxy);
+      exchanges.getLast().registerHandler(Numbered.class, (_, _) -> segmentDelay.set(TIMEOUT));
+      response =
+          caller.call("n2", new Numbered(0, new byte[0]), Boolean.class, Duration.ofHours(1));
+      await().atMost(TIMEOUT).until(() -> TIMEOUT.equals(segmentDelay.get()));
+      // The relay starts after the response is sent, so that it cannot carry the response.
+      startExchange(config, "n1");
+      await().atMost(TIMEOUT).until(() -> !caller.isRouteSilent("n2", "n1"));
+    }
+
+    assertThat(response.exceptionally(_ -> false)).succeedsWithin(Duration.ofSeconds(3));
+  }
+
+  /** Closes the first connection that carries the bytes of {@link #createLargePayload}. */
+  private static LaneProxy startResettingProxy(NodeConfig target) throws IOException {
+    var proxy =
+        new LaneProxy(
+            TestConfigs.findFreePort(),
+            () -> new Socket(target.host(), target.clusterPort()),
+            _ -> Duration.ZERO);
+    String payloadHex = HexFormat.of().formatHex(createLargePayload());
+    var hasReset = new AtomicBoolean();
+    proxy.setResetCondition(segment ->
+        payloadHex.contains(HexFormat.of().formatHex(segment, 0, 16)) && !hasReset.getAndSet(true));
+    return proxy;
+  }
+
+  /** Starts n0 and then n2, and returns n0, which connects to n2 through {@code proxy}. */
+  private TcpExchange startProxiedCaller(ClusterConfig config, LaneProxy proxy) {
+    String host = config.getNode("n2").host();
+    TcpExchange caller = new TcpExchange(config, "n0");
+    exchanges.add(caller);
+    caller.updateNodes(
+        List.of(
+            config.getNode("n1"),
+            new NodeConfig("n2", "r2", host, host, 1, 2, proxy.getPort(), true, null)));
+    caller.start();
+    TcpExchange callee = startExchange(config, "n2");
+    await().atMost(TIMEOUT).until(() -> caller.isReachable("n2") && callee.isReachable("n0"));
+    return caller;
+  }
+
+  private static byte[] createLargePayload() {
+    byte[] payload = new byte[128 << 10];
+    new Random(1).nextBytes(payload);
+    return payload;
   }
 
   @Test
