@@ -11,3 +11,5 @@
 **Test.** `LogRecoveryTest.upgradedMajorityElectsALeaderBesideADowngradedVoter` failed without the fix.
 
 **Cost.** None. The entries that only a has are lost, as after any rollback of one voter while the other holder is down.
+
+On a build with this bug, `replacesABackupWithoutALogIdFromBeforeAReset` timed out once. Its restored voter also looks downgraded, so the cause is probably the same.
