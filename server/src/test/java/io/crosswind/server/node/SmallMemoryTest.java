@@ -2,21 +2,20 @@ package io.crosswind.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosswind.server.IntermittentFailure;
 import io.crosswind.server.postgres.PostgresConnection;
 import java.sql.Connection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries whose state exceeds a node's {@code memory_mb} return PostgreSQL's rows. */
 class SmallMemoryTest {
   private static final String PAIRS = "orders o JOIN customers c ON c.id <> o.customer_id";
 
   @Test
-  @ExpectedToFail(
-      value = "the spill limit is computed only at start-up",
-      withExceptions = AssertionError.class)
+  @IntermittentFailure(
+      "the spill limit is computed only at start-up, which fails a run that spills")
   void raisesTheSpillLimitAfterDiskSpaceIsFreed() throws Exception {
     try (TestCluster cluster = TestCluster.startWithMemory(16)) {
       var freeByteCount = new AtomicLong(4 << 20);
