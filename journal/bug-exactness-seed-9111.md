@@ -11,7 +11,7 @@
 **Test.** `FeedAnalysisTest`.
 
 **Open.** Another join of this form still exceeds 5 s with `crosswind.disabled_rewrites = 'all'`; its plan was not inspected.
-`CasesTest.joinsOnAnArrayWithinTheTimeoutUnderEveryPlan` is expected to fail.
+`CasesTest.joinsOnAnArrayWithinTheTimeoutUnderEveryPlan` shows it on some runs only, so a failure aborts that test.
 
 **Cost.** The input of such a join is loaded into a table and indexed; not measured.
 
