@@ -46,18 +46,25 @@ record ConstantRows(List<List<String>> segments, long byteCount) {
     return new ConstantRows(allSegments, byteCount + other.byteCount);
   }
 
+  String formatArray(int columnIndex) {
+    return concatenateColumn(segments, columnIndex);
+  }
+
   List<String> formatArrays(int columnCount) {
     return segments.size() == 1 ? segments.getFirst() : concatenateArrays(segments, columnCount);
   }
 
   private static List<String> concatenateArrays(List<List<String>> segments, int columnCount) {
     return IntStream.range(0, columnCount)
-        .mapToObj(column ->
-            segments.stream()
-                .map(segment -> segment.get(column))
-                .map(literal -> literal.substring(1, literal.length() - 1))
-                .collect(Collectors.joining(",", "{", "}")))
+        .mapToObj(columnIndex -> concatenateColumn(segments, columnIndex))
         .toList();
+  }
+
+  private static String concatenateColumn(List<List<String>> segments, int columnIndex) {
+    return segments.stream()
+        .map(segment -> segment.get(columnIndex))
+        .map(literal -> literal.substring(1, literal.length() - 1))
+        .collect(Collectors.joining(",", "{", "}"));
   }
 
   private static long countCharacters(List<String> literals) {

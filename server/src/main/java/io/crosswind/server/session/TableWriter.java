@@ -251,16 +251,40 @@ final class TableWriter {
               collector.toRows(types.size()),
               Objects.requireNonNull(portal.rows).getQueryTime(),
               readsSourceClock(query));
+      checkParsedColumns(table, query, insert.rows());
       return storeInsert(editor.get().insertQueryRows(table, insert), memory);
     } catch (QueryException failure) {
       throw new QueryException(failure.getError().withoutPosition(), failure);
     }
   }
 
+  private boolean hasOmittedConstraints() {
+    return editor.get().evaluator().getCatalog().userTypes().stream()
+        .anyMatch(UserType::hasOmittedConstraint);
+  }
+
+  /** Parses the {@link ParsedColumns} of {@code rows} again, with their domains' constraints. */
+  private void checkParsedColumns(TemporaryTable table, AnalyzedQuery query, ConstantRows rows) {
+    if (!hasOmittedConstraints()) {
+      return;
+    }
+    for (int index : ParsedColumns.listIndexes(query)) {
+      String type = query.relation().columns().get(index).type().name();
+      Command cast =
+          Command.of(
+              "SELECT pg_catalog.count(c0::%s) FROM pg_catalog.unnest($1::pg_catalog.text[]) AS c0"
+                  .formatted(type),
+              rows.formatArray(index));
+      var _ =
+          editor
+              .get()
+              .changeRows(table.withRows(ConstantRows.EMPTY), Effect.ADDS_ROWS, List.of(cast));
+    }
+  }
+
   /** The query parses its literals and parameters without the constraints that a write checks. */
   private void checkLiterals(TemporaryTable table, Portal portal) {
-    if (editor.get().evaluator().getCatalog().userTypes().stream()
-        .noneMatch(UserType::hasOmittedConstraint)) {
+    if (!hasOmittedConstraints()) {
       return;
     }
     Set<Scalar> storable = new HashSet<>();

@@ -531,9 +531,6 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a query converts JSON and text without the omitted constraints",
-      withExceptions = AssertionError.class)
   void insertSelectChecksValuesThatItParsesFromJsonOrText() throws SQLException {
     server.executeScript(
         "a",
@@ -545,9 +542,81 @@ class TemporaryTableTypesTest {
       assertThat(
               List.of(
                   "SELECT deck FROM jsonb_to_record('{\"deck\": 0}') AS r (deck deck)",
-                  "SELECT 1, '{0}'::text::deck[]"))
+                  "(decks) SELECT '{0}'::text::deck[]"))
           .allSatisfy(query -> assertSqlState(statement, "INSERT INTO copy " + query, "23514"));
     }
+  }
+
+  @Test
+  void insertSelectChecksParsedValuesThroughEachOperator() throws SQLException {
+    createTableWithInvalidValues("hulls");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE copy AS TABLE a.hulls; INSERT INTO copy TABLE copy");
+      for (String query :
+          List.of(
+              "SELECT * FROM jsonb_populate_record(NULL::a.hulls, '{\"size\": %d}')",
+              "SELECT (json_populate_recordset(NULL::a.hulls, '[{\"size\": %d}]')).size",
+              "SELECT (r).size FROM (SELECT r FROM json_to_record('{\"size\": %d}') AS r (size hulls_size)) q",
+              "SELECT * FROM XMLTABLE('/n' PASSING '<n>%d</n>' COLUMNS size hulls_size PATH '.')",
+              "SELECT size, (SELECT '{%d}'::text::hulls_size[]) FROM copy LIMIT 1",
+              "(sizes) SELECT array_agg(n) FROM unnest('{%d}'::text::hulls_size[]) n",
+              "SELECT first_value(n) OVER () FROM unnest('{%d}'::text::hulls_size[]) n",
+              "SELECT size FROM unnest(ARRAY['(%d,)']::text[]::a.hulls[])",
+              "(sizes) SELECT * FROM (VALUES (NULL), ('{%d}'::text::hulls_size[])) v",
+              "(sizes) WITH q AS MATERIALIZED (SELECT '{%d}'::text::hulls_size[]) TABLE q UNION TABLE q",
+              """
+              (sizes) WITH RECURSIVE q (n, a, b) AS (SELECT 1, NULL::hulls_size[], NULL::hulls_size[]
+                UNION ALL SELECT n + 1, b, '{%d}'::text::hulls_size[] FROM q WHERE n < 3) SELECT a FROM q
+              """)) {
+        String insert = "INSERT INTO copy " + query;
+        assertThat(statement.executeUpdate(insert.formatted(1))).as(query).isPositive();
+        assertSqlState(statement, insert.formatted(0), "23514");
+        assertSqlState(
+            statement,
+            "CREATE TEMP TABLE other AS " + query.formatted(0).replace("(sizes) ", ""),
+            "23514");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a write checks all values of a column that may contain parsed ones",
+      withExceptions = AssertionError.class)
+  void insertSelectCopiesAnInvalidValueBesideParsedOnes() throws SQLException {
+    createTableWithInvalidValues("masts");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      assertThatNoException()
+          .isThrownBy(() ->
+              statement.execute(
+                  "CREATE TEMP TABLE copy AS SELECT sizes FROM a.masts UNION ALL SELECT '{1}'::text::masts_size[]"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a query converts JSON and text without the omitted constraints",
+      withExceptions = AssertionError.class)
+  void queryChecksValuesThatItParsesFromText() {
+    createTableWithInvalidValues("keels");
+    assertThat(node.query("SELECT '{0}'::text::keels_size[]")).matches("(23514|0A000) .*");
+  }
+
+  /**
+   * The values of {@code size} and {@code sizes} violate a NOT VALID constraint of their domain.
+   */
+  private static void createTableWithInvalidValues(String tableName) {
+    server.executeScript(
+        "a",
+        """
+        CREATE DOMAIN %1$s_size AS int;
+        CREATE TABLE %1$s AS SELECT 0::%1$s_size AS size, '{0}'::%1$s_size[] AS sizes;
+        ALTER DOMAIN %1$s_size ADD CHECK (VALUE > 0) NOT VALID
+        """
+            .formatted(tableName));
+    node.awaitTable("a." + tableName);
   }
 
   @Test

@@ -1,0 +1,138 @@
+package io.crosswind.server.session;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.Routine;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.query.AnalyzedQuery;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the result columns that may contain a domain value that the query parses from text, JSON or
+ * XML. The query does that without the constraints of {@link DomainWriteCheck}.
+ */
+final class ParsedColumns {
+  private static final Pattern PARSING_ROUTINE =
+      Pattern.compile(
+          "jsonb?_(populate|to)_record(set)?|" + Routine.TEXT_CAST + "|" + Routine.ARRAY_CAST);
+  private static final Pattern PARSING_SYNTAX =
+      Pattern.compile("(JSON_(QUERY|VALUE|TABLE|SERIALIZE|OBJECT|ARRAY)|XMLTABLE)\\(");
+
+  private final int clientParameterCount;
+  private final Set<Variable> parsedVariables = new HashSet<>();
+
+  /** The text of the temporary tables' stored values. Its conversion creates no new value. */
+  private final Set<Scalar> storedTexts = new HashSet<>();
+
+  private final Map<Integer, List<Variable>> columnsByTableId = new HashMap<>();
+
+  private ParsedColumns(int clientParameterCount) {
+    this.clientParameterCount = clientParameterCount;
+  }
+
+  static List<Integer> listIndexes(AnalyzedQuery query) {
+    var analysis = new ParsedColumns(query.listClientParameterTypeOids().size());
+    int previousCount;
+    // The step of a recursion reads its own columns.
+    do {
+      previousCount = analysis.parsedVariables.size();
+      analysis.visitRelation(query.relation());
+    } while (analysis.parsedVariables.size() > previousCount);
+    List<Variable> columns = query.relation().columns();
+    return IntStream.range(0, columns.size())
+        .filter(index ->
+            analysis.isParsed(columns.get(index)) && Types.isUserDefined(columns.get(index).type()))
+        .boxed()
+        .toList();
+  }
+
+  private void visitRelation(Relation relation) {
+    if (relation instanceof Relation.With with) {
+      columnsByTableId.put(with.tableId(), with.definition().columns());
+    } else if (relation instanceof Relation.Recursion recursion) {
+      columnsByTableId.put(recursion.tableId(), recursion.columns());
+    }
+    Relations.listChildren(relation).forEach(this::visitRelation);
+    List<Variable> columns = relation.columns();
+    switch (relation) {
+      case Relation.TableFunction function -> {
+        if (readsTemporaryTable(function)) {
+          storedTexts.addAll(columns);
+        } else if (Scalars.contains(
+            function.item(), node -> isConversion(node) || isParsed(node))) {
+          parsedVariables.addAll(columns);
+        }
+      }
+      case Relation.Project project ->
+          project
+              .assignments()
+              .forEach(
+                  assignment -> markVariable(assignment.variable(), List.of(assignment.value())));
+      case Relation.Aggregate aggregate ->
+          aggregate.calls().forEach(call -> markVariable(call.variable(), call.arguments()));
+      case Relation.Window window ->
+          window.calls().forEach(call -> markVariable(call.variable(), call.arguments()));
+      case Relation.Values values -> values.rows().forEach(row -> markColumns(columns, row));
+      case Relation.SetOperation _, Relation.Recursion _ ->
+          Relations.listInputs(relation).forEach(input -> markColumns(columns, input.columns()));
+      case Relation.CommonTableScan scan ->
+          markColumns(columns, Objects.requireNonNull(columnsByTableId.get(scan.tableId())));
+      default -> {}
+    }
+  }
+
+  private boolean readsTemporaryTable(Relation.TableFunction function) {
+    return Scalars.contains(
+        function.item(),
+        node -> node instanceof Scalar.Parameter(int number, _) && number > clientParameterCount);
+  }
+
+  private void markColumns(List<Variable> columns, List<? extends Scalar> values) {
+    for (int index = 0; index < columns.size(); index++) {
+      markVariable(columns.get(index), List.of(values.get(index)));
+    }
+  }
+
+  private void markVariable(Variable variable, List<Scalar> operands) {
+    if (operands.stream().anyMatch(this::isParsed)) {
+      parsedVariables.add(variable);
+    }
+  }
+
+  private boolean isParsed(Scalar scalar) {
+    return mayContainDomain(scalar.type())
+        && switch (scalar) {
+          case Variable variable -> parsedVariables.contains(variable);
+          case Scalar.Subquery subquery ->
+              subquery.relation().columns().stream().anyMatch(this::isParsed);
+          default ->
+              isConversion(scalar)
+                  || Scalars.listOperands(scalar).stream().anyMatch(this::isParsed);
+        };
+  }
+
+  private boolean isConversion(Scalar scalar) {
+    if (scalar instanceof Scalar.Template template
+        && PARSING_SYNTAX.matcher(template.texts().getFirst()).find()) {
+      return true;
+    }
+    return Scalars.listRoutines(scalar).stream()
+            .anyMatch(routine -> PARSING_ROUTINE.matcher(routine.implementation()).matches())
+        && !storedTexts.containsAll(Scalars.listOperands(scalar));
+  }
+
+  private static boolean mayContainDomain(ValueType type) {
+    return Types.isUserDefined(type) || type.name().startsWith(Types.RECORD.name());
+  }
+}
