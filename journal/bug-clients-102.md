@@ -1,4 +1,4 @@
-# clients-102: `statement_timestamp()` was later than `now()` in a write (partly open)
+# clients-102: `statement_timestamp()` was later than `now()` in a write
 
 **Found by** an independent test of recent fixes.
 
@@ -7,9 +7,8 @@
 **Cause.** The write is a later statement of its private transaction.
 
 **Fix.** `INSERT`, `UPDATE` and `DELETE` read `now()` instead, as do the defaults and constraints that they or `COPY` evaluate.
+DDL uses `LEAST(LEAST(now()))`, which is replaced with the original call when the definition is read.
 
-**Open.** In `ALTER TABLE` the two still differ. The same replacement would change the stored definition.
+**Test.** `TemporaryTableTypesTest.statementTimestampEqualsNowInAWrite`, `statementTimestampEqualsNowInTheDefaultOfANewColumn` and `alterTableKeepsStatementTimestampInTheDefinition`, which failed without the fix.
 
-**Test.** `TemporaryTableTypesTest.statementTimestampEqualsNowInAWrite`, which failed without the fix. `statementTimestampEqualsNowInTheDefaultOfANewColumn` is expected to fail.
-
-**Cost.** None known.
+**Cost.** The catalog shows a client's own `LEAST(LEAST(now()))` as `statement_timestamp()`, which has the same value.

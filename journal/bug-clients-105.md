@@ -1,11 +1,14 @@
-# clients-105: writes of a temporary table fail while a changed domain is installed (open)
+# clients-105: writes of a temporary table failed while a changed domain was installed
 
 **Found by** an independent test of recent fixes.
 
 **How it showed.** With `ALTER DOMAIN ... ADD CHECK` at the source every 2 s, about 25 of 6,000 statements failed with XX000, 42704 or 42501. No invalid value was stored.
 
-**Cause.** `TypeInstaller` drops the domain, creates it and sets its owner in separate transactions, and a write does not hold the schema lock.
+**Cause.** `TypeInstaller` drops the domain, creates it and sets its owner and default in separate transactions, and a write does not hold the schema lock.
 
-**Open.** No fix was attempted. With that lock, one slow write would delay a schema change, and every query behind it.
+**Fix.** A write waits for a running change of types. If one starts meanwhile, the write discards its outcome and runs again, within its timeout.
+It takes no lock, so a slow write does not delay the change.
 
-**Test.** `TemporaryTableTypesTest.writeSurvivesAConcurrentChangeOfItsDomain` is marked as an intermittent failure.
+**Test.** `TemporaryTableTypesTest.writeSurvivesAConcurrentChangeOfItsDomain`, which failed intermittently without the fix.
+
+**Cost.** A change of any imported type repeats each running write, also one that does not use the type.

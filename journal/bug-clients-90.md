@@ -1,4 +1,4 @@
-# clients-90: a temporary table reuses identity values (partly open)
+# clients-90: a temporary table reused identity values (partly open)
 
 **Found by** an independent test of the SQL clients.
 
@@ -6,11 +6,12 @@
 
 **Cause.** The values of a table's sequences are part of its transactional version.
 
-**Fix.** A write also advances the sequences of the versions that a rollback can restore, unless DDL or `RESTART IDENTITY` lies between them.
+**Fix.** A write also advances the sequences of the versions that a rollback can restore. A sequence keeps its identity through DDL unless PostgreSQL gives it a new file, as `RESTART` does.
+A failed write rolls back to a savepoint and reads its sequences.
 
-**Open.** Values are still reused after a failed statement, or a rollback past the table's `ALTER TABLE` or `CREATE INDEX`. No fix was attempted.
+**Open.** Values are still reused if the write was cancelled, was a `COPY FREEZE`, or never started because its query failed.
 
-**Test.** `TemporaryTableTypesTest.rollbackDoesNotReuseIdentityValues`, which failed without the fix.
-`failedInsertDoesNotReuseIdentityValues` is expected to fail.
+**Test.** In `TemporaryTableTypesTest`, `rollbackDoesNotReuseIdentityValues`, `failedInsertDoesNotReuseIdentityValues` and the two `sequencesMatchPostgres` tests, which failed without the fix.
+`cancelledInsertDoesNotReuseIdentityValues`, `failedCopyFreezeDoesNotReuseIdentityValues` and `insertWithAFailedQueryDoesNotReuseIdentityValues` are expected to fail.
 
-**Cost.** Such a write copies the map of tables of each savepoint; not measured.
+**Cost.** A write of a table with sequences takes three more local round trips, and copies the map of tables of each savepoint; not measured.

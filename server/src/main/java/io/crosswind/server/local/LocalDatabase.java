@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -79,6 +80,10 @@ public final class LocalDatabase implements AutoCloseable {
   /** Analysis holds the read lock; a schema change and a restart hold the write lock. */
   private final ReentrantReadWriteLock schemaLock = new ReentrantReadWriteLock();
 
+  /** Counts the schema changes that have started to alter or drop an imported type. */
+  private final AtomicLong typeChangeCount = new AtomicLong();
+
+  private volatile boolean isChangingTypes;
   private final List<String> setupStatements = new ArrayList<>();
   private List<ViewDefinition> viewDefinitions = List.of();
   private Set<String> configuredViewNames = Set.of();
@@ -207,12 +212,34 @@ public final class LocalDatabase implements AutoCloseable {
   }
 
   private Instance changeSchema(Instance current, Catalog catalog) {
+    if (!Set.copyOf(catalog.userTypes()).containsAll(current.schema.catalog().userTypes())) {
+      isChangingTypes = true;
+      typeChangeCount.incrementAndGet();
+    }
     try {
       current.changeSchema(catalog, viewDefinitions, configuredViewNames);
       return current;
     } catch (QueryException failure) {
       LOGGER.warn("cannot change the logical schema in place; restarting", failure);
       return restartServer(catalog);
+    } finally {
+      isChangingTypes = false;
+    }
+  }
+
+  /**
+   * Returns a number that grows before an imported type is altered or dropped. A transaction sees
+   * one complete set of types if this is the same before {@link #awaitTypeChange} and at its end.
+   */
+  public long getTypeChangeCount() {
+    return typeChangeCount.get();
+  }
+
+  /** Waits until a running change of imported types has ended. */
+  public void awaitTypeChange(CancellationToken cancellation) {
+    while (isChangingTypes) {
+      cancellation.throwIfCancelled();
+      Uninterruptibles.sleepUninterruptibly(LOCK_POLL_INTERVAL);
     }
   }
 

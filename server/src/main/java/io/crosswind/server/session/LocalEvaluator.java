@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -361,6 +362,35 @@ public final class LocalEvaluator {
             context == null
                 ? database.runAndRollBack(token, action)
                 : database.runAsUser(context, user, token, action));
+  }
+
+  /**
+   * Runs {@code action}, and again if imported types changed meanwhile. A change takes several
+   * transactions, between which a domain is missing or lacks its default. The schema lock would let
+   * a slow {@code action} delay the change, and each query behind it.
+   */
+  <T> T retryOnTypeChange(long timeoutMillis, CancellationToken cancellation, Supplier<T> action) {
+    boolean hasLowerTimeout = timeoutMillis > 0 && timeoutMillis < WRITE_TIMEOUT_MILLIS;
+    return cancellation.runWithTimeout(
+        hasLowerTimeout ? timeoutMillis : WRITE_TIMEOUT_MILLIS,
+        () -> hasLowerTimeout ? STATEMENT_TIMEOUT : WRITE_TIMEOUT,
+        token -> {
+          while (true) {
+            long changeCount = database.getTypeChangeCount();
+            database.awaitTypeChange(token);
+            try {
+              T result = action.get();
+              if (database.getTypeChangeCount() == changeCount) {
+                return result;
+              }
+            } catch (QueryException failure) {
+              if (database.getTypeChangeCount() == changeCount) {
+                throw failure;
+              }
+            }
+            token.throwIfCancelled();
+          }
+        });
   }
 
   LocalDatabase getDatabase() {

@@ -74,7 +74,11 @@ public final class Session implements AutoCloseable {
             transaction,
             () ->
                 new TableEditor(
-                    dispatcher.getEvaluator(), client.userName(), getParameters(), request),
+                    dispatcher.getEvaluator(),
+                    client.userName(),
+                    getParameters(),
+                    request,
+                    transaction::advanceSequences),
             () -> dispatcher.installLatestViews(getParameters(), request),
             () -> dispatcher.createMemoryAccount(client),
             notices);

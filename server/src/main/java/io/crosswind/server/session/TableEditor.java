@@ -1,5 +1,6 @@
 package io.crosswind.server.session;
 
+import com.google.common.base.Ascii;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.dialect.ExactText;
 import io.crosswind.planner.error.QueryError;
@@ -33,6 +34,7 @@ import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -41,12 +43,15 @@ import org.jspecify.annotations.Nullable;
  * Computes the next version of a temporary table. The private PostgreSQL runs the client's
  * statement on a copy, in a transaction that is rolled back, so types, defaults, constraints and
  * errors are its own. See journal/clients-temporary-tables.md.
+ *
+ * @param onFailedWrite receives the values that a failed write has left in the sequences
  */
 record TableEditor(
     LocalEvaluator evaluator,
     String user,
     SessionParameters parameters,
-    CancellationToken cancellation) {
+    CancellationToken cancellation,
+    Consumer<List<SequenceState>> onFailedWrite) {
   static final int MAX_BYTE_COUNT = 32 << 20;
   private static final Pattern CHECK_CONSTRAINT =
       Pattern.compile(
@@ -139,25 +144,33 @@ record TableEditor(
   }
 
   List<Integer> inferParameterTypes(TemporaryTable table, String sql, List<Integer> declaredOids) {
-    List<Command> commands = loadTable(table.withRows(ConstantRows.EMPTY));
-    commands.add(Command.describeStatement(sql).withParameterTypes(declaredOids));
-    return executeCommands(commands).parameterTypeOids();
+    return retryOnTypeChange(() -> {
+      List<Command> commands = loadTable(table.withRows(ConstantRows.EMPTY));
+      commands.add(Command.describeStatement(sql).withParameterTypes(declaredOids));
+      return executeCommands(commands).parameterTypeOids();
+    });
   }
 
-  /** Runs {@code executions}, which change only the rows of {@code table}. */
+  /**
+   * Runs {@code executions}, which change only the rows of {@code table}. If there are several, a
+   * failure advances no sequence, so that the caller can repeat them one by one.
+   */
   Outcome changeRows(TemporaryTable table, Effect effect, List<Command> executions) {
-    return changeRows(
-        table,
-        effect,
-        WriteParser::replaceStatementTimestamp,
-        pipeline ->
-            executeCheckedCommands(
-                table, effect, WriteParser::replaceStatementTimestamp, executions, pipeline));
+    return retryOnTypeChange(() ->
+        changeRows(
+            table,
+            effect,
+            executions.size() == 1 && !mayFreezeRows(executions.getFirst().getSql()),
+            WriteParser::replaceStatementTimestamp,
+            pipeline ->
+                executeCheckedCommands(
+                    table, effect, WriteParser::replaceStatementTimestamp, executions, pipeline)));
   }
 
   private Outcome changeRows(
       TemporaryTable table,
       Effect effect,
+      boolean advancesSequencesOnFailure,
       UnaryOperator<String> clockBinder,
       Function<PipelineExecutor, List<String>> write) {
     boolean keepsRows = effect == Effect.ADDS_ROWS && !table.schema().hasUniqueKey();
@@ -173,17 +186,49 @@ record TableEditor(
         pipeline -> {
           AttributeBindings.checkAttributes(pipeline, table.schema().definition());
           pipeline.executePipeline(commands);
-          List<String> commandTags = write.apply(pipeline);
+          var sequences = new SequenceReader(pipeline, table);
+          List<String> commandTags =
+              advancesSequencesOnFailure && !table.sequenceStates().isEmpty()
+                  ? writeWithSavepoint(table, sequences, write, pipeline)
+                  : write.apply(pipeline);
           TemporaryTable changed =
               readTable(
                   table.schema().addEnumLabels(pipeline, catalog),
                   table.onCommit(),
+                  sequences,
                   pipeline,
                   catalog);
           return new Outcome(
               keepsRows ? changed.withRows(table.rows().append(changed.rows())) : changed,
               commandTags);
         });
+  }
+
+  /** PostgreSQL refuses COPY FREEZE after a savepoint. */
+  private static boolean mayFreezeRows(String sql) {
+    return Ascii.toLowerCase(sql).contains("freeze")
+        && SqlLexer.tokenizeSql(sql).stream().anyMatch(token -> token.matches("freeze"));
+  }
+
+  /** Runs {@code write}, and reports the sequences to {@code onFailedWrite} if it fails. */
+  private List<String> writeWithSavepoint(
+      TemporaryTable table,
+      SequenceReader sequences,
+      Function<PipelineExecutor, List<String>> write,
+      PipelineExecutor pipeline) {
+    pipeline.executePipeline(List.of(Command.of("SAVEPOINT before_write")));
+    try {
+      return write.apply(pipeline);
+    } catch (QueryException failure) {
+      try {
+        pipeline.executePipeline(List.of(Command.of("ROLLBACK TO before_write")));
+        onFailedWrite.accept(sequences.readStates(table.schema()));
+      } catch (QueryException readFailure) {
+        // The write was cancelled, or its connection is closed.
+        failure.addSuppressed(new QueryException(readFailure.getError()));
+      }
+      throw failure;
+    }
   }
 
   /**
@@ -208,7 +253,11 @@ record TableEditor(
       if (!readsLaterTime || !failure.getError().sqlState().equals(SqlState.CHECK_VIOLATION)) {
         throw failure;
       }
-      return insertQueryRows(table, insert, insert.conflictClause(), UnaryOperator.identity());
+      return insertQueryRows(
+          table,
+          insert,
+          WriteParser.replaceStatementTimestamp(insert.conflictClause()),
+          WriteParser::replaceStatementTimestamp);
     }
   }
 
@@ -219,34 +268,37 @@ record TableEditor(
       UnaryOperator<String> clockBinder) {
     boolean computesValues =
         !conflictClause.isBlank() || insert.inputTypes().size() < table.columns().size();
-    return changeRows(
-        table,
-        Effect.ADDS_ROWS,
-        clockBinder,
-        pipeline -> {
-          if (computesValues) {
-            var domainCheck =
-                new DomainWriteCheck(
-                    pipeline,
-                    evaluator.getCatalog(),
-                    table,
-                    conflictClause,
-                    /* storesValues= */ true);
-            if (domainCheck.hasConstraints()) {
-              String sql =
-                  String.join("\n", insert.prefix(), stageRows(insert, pipeline), conflictClause);
-              return domainCheck.runWrite(
-                  clockBinder,
-                  createSessionSettings(),
-                  () -> executeClientCommands(List.of(Command.of(sql)), pipeline));
-            }
-          }
-          return executeClientCommands(
-              List.of(
-                  createInsert(
-                      insert.prefix(), insert.inputTypes(), insert.rows(), conflictClause)),
-              pipeline);
-        });
+    return retryOnTypeChange(() ->
+        changeRows(
+            table,
+            Effect.ADDS_ROWS,
+            /* advancesSequencesOnFailure= */ true,
+            clockBinder,
+            pipeline -> {
+              if (computesValues) {
+                var domainCheck =
+                    new DomainWriteCheck(
+                        pipeline,
+                        evaluator.getCatalog(),
+                        table,
+                        conflictClause,
+                        /* storesValues= */ true);
+                if (domainCheck.hasConstraints()) {
+                  String sql =
+                      String.join(
+                          "\n", insert.prefix(), stageRows(insert, pipeline), conflictClause);
+                  return domainCheck.runWrite(
+                      clockBinder,
+                      createSessionSettings(),
+                      () -> executeClientCommands(List.of(Command.of(sql)), pipeline));
+                }
+              }
+              return executeClientCommands(
+                  List.of(
+                      createInsert(
+                          insert.prefix(), insert.inputTypes(), insert.rows(), conflictClause)),
+                  pipeline);
+            }));
   }
 
   /**
@@ -309,6 +361,20 @@ record TableEditor(
       String newName,
       TemporaryTables otherTables,
       @Nullable QueryContext likeContext) {
+    return retryOnTypeChange(
+        () -> executeDefinition(table, sql, newName, otherTables, likeContext));
+  }
+
+  private <T> T retryOnTypeChange(Supplier<T> action) {
+    return evaluator.retryOnTypeChange(parameters.getTimeoutMillis(), cancellation, action);
+  }
+
+  private TemporaryTable executeDefinition(
+      TemporaryTable table,
+      String sql,
+      String newName,
+      TemporaryTables otherTables,
+      @Nullable QueryContext likeContext) {
     List<Command> commands = new ArrayList<>(List.of(createDefinitionSettings()));
 
     // Unlike a table without columns, a sequence is an error in LIKE and INHERIT.
@@ -316,7 +382,8 @@ record TableEditor(
         .listDefinitions("CREATE SEQUENCE %s"::formatted)
         .forEach(definition -> commands.add(Command.of(definition)));
     commands.addAll(
-        loadTable(table, TableEditor::formatValidatedConstraint, UnaryOperator.identity()));
+        loadTable(
+            table, TableEditor::formatValidatedConstraint, WriteParser::markStatementTimestamp));
     Catalog catalog = evaluator.getCatalog();
     TemporaryTable changed =
         evaluator.runAndRollBack(
@@ -327,7 +394,9 @@ record TableEditor(
             pipeline -> {
               AttributeBindings.checkAttributes(pipeline, table.schema().definition());
               pipeline.executePipeline(commands);
-              List<Command> executions = List.of(Command.of(sql));
+              var sequences = new SequenceReader(pipeline, table);
+              List<Command> executions =
+                  List.of(Command.of(WriteParser.markStatementTimestamp(sql)));
               evaluator
                   .getDatabase()
                   .checkSearchPath(
@@ -344,12 +413,13 @@ record TableEditor(
                       : executeCheckedCommands(
                           table,
                           Effect.CHANGES_ROWS,
-                          UnaryOperator.identity(),
+                          WriteParser::replaceStatementTimestamp,
                           executions,
                           pipeline);
               return readTable(
                   TemporaryTableSchema.readSchema(newName, pipeline, catalog),
                   table.onCommit(),
+                  sequences,
                   pipeline,
                   catalog);
             });
@@ -398,19 +468,21 @@ record TableEditor(
   }
 
   private void runOnEmptyTable(TemporaryTable table, Consumer<PipelineExecutor> action) {
-    List<Command> commands = loadTable(table.withRows(ConstantRows.EMPTY));
     var _ =
-        evaluator.runAndRollBack(
-            null,
-            user,
-            parameters.getTimeoutMillis(),
-            cancellation,
-            pipeline -> {
-              AttributeBindings.checkAttributes(pipeline, table.schema().definition());
-              pipeline.executePipeline(commands);
-              action.accept(pipeline);
-              return table;
-            });
+        retryOnTypeChange(() -> {
+          List<Command> commands = loadTable(table.withRows(ConstantRows.EMPTY));
+          return evaluator.runAndRollBack(
+              null,
+              user,
+              parameters.getTimeoutMillis(),
+              cancellation,
+              pipeline -> {
+                AttributeBindings.checkAttributes(pipeline, table.schema().definition());
+                pipeline.executePipeline(commands);
+                action.accept(pipeline);
+                return table;
+              });
+        });
   }
 
   /** Each later write restores the table alone, so it must not depend on another one. */
@@ -502,7 +574,15 @@ record TableEditor(
                     table.rows().byteCount() > 0 && CHECK_CONSTRAINT.matcher(sql).lookingAt()
                         ? checkFormatter.apply(sql)
                         : sql)));
-    table.sequenceStatements().forEach(sql -> commands.add(Command.of(sql)));
+    for (int index = 0; index < schema.sequences().size(); index++) {
+      SequenceState state = table.sequenceStates().get(index);
+      commands.add(
+          Command.of(
+              "SELECT pg_catalog.setval($1, $2, $3)",
+              schema.sequences().get(index),
+              Long.toString(state.lastValue()),
+              Boolean.toString(state.isCalled())));
+    }
     commands.add(createSessionSettings());
     return commands;
   }
@@ -518,6 +598,7 @@ record TableEditor(
   private static TemporaryTable readTable(
       TemporaryTableSchema schema,
       Statement.CommitAction onCommit,
+      SequenceReader sequences,
       PipelineExecutor pipeline,
       Catalog catalog) {
     QueryContext.TableDefinition definition = schema.definition();
@@ -526,22 +607,12 @@ record TableEditor(
             .wrapStatement(
                 "TABLE " + TemporaryTable.formatSqlName(definition.name()), schema.columnTypes());
     var collector = new RowCollector();
-    List<Command> commands = new ArrayList<>(List.of(Command.of(select).withOutput(collector)));
-    schema
-        .sequences()
-        .forEach(sequence ->
-            commands.add(
-                Command.of(
-                    "SELECT format('SELECT setval(%L, %L, %L)', $1::text, last_value, is_called) FROM "
-                        + sequence,
-                    sequence)));
-    List<String> sequenceStatements =
-        pipeline.executePipeline(commands).stream()
-            .skip(1)
-            .map(result -> result.getFirstRow().getString(0))
-            .toList();
+    pipeline.executePipeline(List.of(Command.of(select).withOutput(collector)));
     return new TemporaryTable(
-        schema, onCommit, sequenceStatements, collector.toRows(definition.columns().size()));
+        schema,
+        onCommit,
+        sequences.readStates(schema),
+        collector.toRows(definition.columns().size()));
   }
 
   private static Command createDefinitionSettings() {

@@ -172,11 +172,7 @@ final class TableWriter {
                   table.withRows(ConstantRows.EMPTY),
                   Effect.REMOVES_ROWS,
                   List.of(Command.of(sql)));
-      if (truncate.restartsIdentity()) {
-        transaction.replaceTables(transaction.getTables().withTable(table.name(), outcome.table()));
-      } else {
-        storeTable(transaction.getTables(), outcome.table());
-      }
+      storeTable(transaction.getTables(), outcome.table());
     }
     return truncate.command();
   }
@@ -480,6 +476,7 @@ final class TableWriter {
     TemporaryTables tables = previous.withTable(table.name(), table);
     TableEditor.checkSize(tables.countBytes());
     transaction.changeTables(tables);
+    transaction.advanceSequences(table.sequenceStates());
   }
 
   /** Throws SQLSTATE 25006 unless {@code name} resolves to a temporary table. */

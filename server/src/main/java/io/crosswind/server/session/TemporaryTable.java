@@ -1,21 +1,22 @@
 package io.crosswind.server.session;
 
-import com.google.common.base.Equivalence;
 import com.google.common.collect.Sets;
 import io.crosswind.planner.schema.SqlText;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 
 /**
  * One version of a temporary table. It exists only in its session's memory.
  *
- * @param sequenceStatements the statements that restore the values of its sequences
+ * @param sequenceStates one for each sequence of {@code schema}
  */
 record TemporaryTable(
     TemporaryTableSchema schema,
     Statement.CommitAction onCommit,
-    List<String> sequenceStatements,
+    List<SequenceState> sequenceStates,
     ConstantRows rows) {
   static TemporaryTable createUndefined(Statement.NewTable table) {
     return new TemporaryTable(
@@ -42,16 +43,18 @@ record TemporaryTable(
   }
 
   TemporaryTable withRows(ConstantRows newRows) {
-    return new TemporaryTable(schema, onCommit, sequenceStatements, newRows);
+    return new TemporaryTable(schema, onCommit, sequenceStates, newRows);
   }
 
-  /**
-   * Returns whether this version has the sequences of {@code previous}, at most advanced. DDL
-   * creates a new list of sequences.
-   */
-  boolean continuesSequences(TemporaryTable previous) {
-    return !sequenceStatements.isEmpty()
-        && Equivalence.identity().equivalent(schema.sequences(), previous.schema.sequences());
+  /** Returns this version with the values of the sequences in {@code statesByStorageId}. */
+  TemporaryTable advanceSequences(Map<UUID, SequenceState> statesByStorageId) {
+    List<SequenceState> states =
+        sequenceStates.stream()
+            .map(state -> statesByStorageId.getOrDefault(state.storageId(), state))
+            .toList();
+    return states.equals(sequenceStates)
+        ? this
+        : new TemporaryTable(schema, onCommit, states, rows);
   }
 
   long countBytes() {

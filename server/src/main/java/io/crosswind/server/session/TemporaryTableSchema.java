@@ -116,7 +116,7 @@ record TemporaryTableSchema(
                 SqlText.quoteIdentifier(column.getString(0))
                     + " "
                     + column.getString(1)
-                    + column.getString(2))
+                    + WriteParser.restoreStatementTimestamp(column.getString(2)))
             .collect(Collectors.joining(", ", "CREATE TABLE " + table + " (", ")")));
     List<CommandResult.Row> sequences = results.get(1).getRows();
     for (CommandResult.Row sequence : sequences) {
@@ -138,7 +138,9 @@ record TemporaryTableSchema(
             TypeBindings.readTableBindings(pipeline, table, catalog)),
         listValues(columns, 6).stream().map(ValueType::of).toList(),
         creationStatements,
-        listValues(results.get(2).getRows(), 0),
+        listValues(results.get(2).getRows(), 0).stream()
+            .map(WriteParser::restoreStatementTimestamp)
+            .toList(),
         listFlaggedColumns(columns, 3),
         listValues(sequences, 0),
         columns.getFirst().getBoolean(5));

@@ -1,7 +1,6 @@
 package io.crosswind.server.session;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Equivalence;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,19 +32,16 @@ record TemporaryTables(Map<String, TemporaryTable> tablesByName) {
     return new TemporaryTables(tables);
   }
 
-  /**
-   * Gives the sequence values of {@code next} to a version that shares those of {@code previous}.
-   */
-  TemporaryTables advanceSequences(TemporaryTable previous, TemporaryTable next) {
-    TemporaryTable table = tablesByName.get(next.name());
-    return table != null
-            && Equivalence.identity()
-                .equivalent(table.sequenceStatements(), previous.sequenceStatements())
-        ? withTable(
-            table.name(),
-            new TemporaryTable(
-                table.schema(), table.onCommit(), next.sequenceStatements(), table.rows()))
-        : this;
+  /** See {@link TemporaryTable#advanceSequences}. */
+  TemporaryTables advanceSequences(Map<UUID, SequenceState> statesByStorageId) {
+    TemporaryTables tables = this;
+    for (TemporaryTable table : tablesByName.values()) {
+      TemporaryTable advanced = table.advanceSequences(statesByStorageId);
+      if (!advanced.sequenceStates().equals(table.sequenceStates())) {
+        tables = tables.withTable(table.name(), advanced);
+      }
+    }
+    return tables;
   }
 
   TemporaryTables applyCommitActions() {

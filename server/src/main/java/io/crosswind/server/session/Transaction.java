@@ -1,6 +1,6 @@
 package io.crosswind.server.session;
 
-import com.google.common.base.Equivalence;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -32,8 +33,8 @@ final class Transaction {
       SessionParameters pending,
       TemporaryTables tables,
       PendingViews views) {
-    Values advanceSequences(TemporaryTable previous, TemporaryTable next) {
-      return new Values(effective, pending, tables.advanceSequences(previous, next), views);
+    Values advanceSequences(Map<UUID, SequenceState> statesByStorageId) {
+      return new Values(effective, pending, tables.advanceSequences(statesByStorageId), views);
     }
   }
 
@@ -105,30 +106,21 @@ final class Transaction {
 
   /** Throws SQLSTATE 53200 if the user has no memory for them. */
   void changeTables(TemporaryTables tables) {
-    TemporaryTables previousTables = values.tables();
-    replaceTables(tables);
-    for (TemporaryTable next : tables.tablesByName().values()) {
-      TemporaryTable previous = previousTables.tablesByName().get(next.name());
-      if (previous != null
-          && !Equivalence.identity().equivalent(previous, next)
-          && next.continuesSequences(previous)) {
-        advanceSequences(previous, next);
-      }
-    }
-  }
-
-  /** Like {@link #changeTables}, but a rollback also restores the values of the sequences. */
-  void replaceTables(TemporaryTables tables) {
     changeValues(new Values(values.effective(), values.pending(), tables, values.views()));
   }
 
   /** A rollback does not restore the values of sequences. */
-  private void advanceSequences(TemporaryTable previous, TemporaryTable next) {
-    committed = committed.advanceSequences(previous, next);
+  void advanceSequences(List<SequenceState> states) {
+    if (states.isEmpty()) {
+      return;
+    }
+    Map<UUID, SequenceState> statesByStorageId = Maps.uniqueIndex(states, SequenceState::storageId);
+    values = values.advanceSequences(statesByStorageId);
+    committed = committed.advanceSequences(statesByStorageId);
     savepoints.replaceAll(savepoint ->
         new Savepoint(
             savepoint.name(),
-            savepoint.values().advanceSequences(previous, next),
+            savepoint.values().advanceSequences(statesByStorageId),
             savepoint.number(),
             savepoint.byteCount()));
   }

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * rest. Every other write is refused.
  */
 final class WriteParser {
+  private static final String STATEMENT_TIMESTAMP = "statement_timestamp()";
+  private static final String TIMESTAMP_MARKER = "LEAST(LEAST(now()))";
+
   private static final Set<String> USER_KEYWORDS =
       Set.of("current_user", "current_role", "session_user", "user");
 
@@ -147,6 +150,41 @@ final class WriteParser {
         SqlToken name = allTokens.get(index);
         replaced.replace(
             name.start(), name.end(), Strings.padEnd("now", name.end() - name.start(), ' '));
+      }
+    }
+    return replaced.toString();
+  }
+
+  /**
+   * Like {@link #replaceStatementTimestamp}, for DDL. PostgreSQL deparses the replacement
+   * unchanged, so {@link #restoreStatementTimestamp} can reverse it in the stored definition.
+   */
+  static String markStatementTimestamp(String sql) {
+    return replaceCalls(
+        replaceCalls(sql, "pg_catalog." + STATEMENT_TIMESTAMP, TIMESTAMP_MARKER),
+        STATEMENT_TIMESTAMP,
+        TIMESTAMP_MARKER);
+  }
+
+  static String restoreStatementTimestamp(String definition) {
+    return replaceCalls(definition, TIMESTAMP_MARKER, STATEMENT_TIMESTAMP);
+  }
+
+  /**
+   * Replaces each unqualified occurrence of the tokens of {@code call}, and pads it to their
+   * length.
+   */
+  private static String replaceCalls(String sql, String call, String replacement) {
+    String[] callTokens =
+        SqlLexer.tokenizeSql(call).stream().map(SqlToken::value).toArray(String[]::new);
+    List<SqlToken> allTokens = SqlLexer.tokenizeSql(sql);
+    var replaced = new StringBuilder(sql);
+    for (int index = allTokens.size() - 1; index >= 0; index--) {
+      if (startsWith(allTokens.subList(index, allTokens.size()), callTokens)
+          && (index == 0 || !allTokens.get(index - 1).matches("."))) {
+        int start = allTokens.get(index).start();
+        int end = allTokens.get(index + callTokens.length - 1).end();
+        replaced.replace(start, end, Strings.padEnd(replacement, end - start, ' '));
       }
     }
     return replaced.toString();

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crosswind.server.IntermittentFailure;
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
@@ -304,9 +304,6 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a failed write does not read its sequences",
-      withExceptions = AssertionError.class)
   void failedInsertDoesNotReuseIdentityValues() throws SQLException {
     try (Connection connection = node.connect("");
         var statement = connection.createStatement()) {
@@ -315,6 +312,120 @@ class TemporaryTableTypesTest {
       assertSqlState(statement, "INSERT INTO log VALUES (NULL)", "23502");
       statement.execute("INSERT INTO log VALUES (0)");
       assertThat(TestCluster.queryRows(connection, "TABLE log")).containsExactly("0|2");
+    }
+  }
+
+  @Test
+  void sequencesMatchPostgresAfterRollbacksPastDdl() throws SQLException {
+    try (Connection connection = node.connect("");
+        Connection reference = connectToSource()) {
+      for (Connection target : List.of(connection, reference)) {
+        try (var statement = target.createStatement()) {
+          statement.execute(
+              "CREATE TEMP TABLE log (position int GENERATED ALWAYS AS IDENTITY, id int GENERATED ALWAYS AS IDENTITY)");
+          for (String change :
+              List.of(
+                  "CREATE INDEX ON log (id)",
+                  "ALTER TABLE log ADD other int GENERATED ALWAYS AS IDENTITY",
+                  "ALTER TABLE log DROP position",
+                  "ALTER TABLE log DROP position; ALTER TABLE log ADD position int GENERATED ALWAYS AS IDENTITY",
+                  "ALTER TABLE log ALTER id RESTART WITH 100",
+                  "ALTER TABLE log ALTER id SET INCREMENT 10",
+                  "ALTER TABLE log ALTER id TYPE bigint, ALTER position TYPE bigint",
+                  "ALTER TABLE log RENAME TO renamed; INSERT INTO renamed DEFAULT VALUES; CREATE TEMP TABLE log (id int GENERATED ALWAYS AS IDENTITY)",
+                  "DROP TABLE log; CREATE TEMP TABLE log (id int GENERATED ALWAYS AS IDENTITY)")) {
+            statement.execute(
+                "BEGIN; %s; INSERT INTO log DEFAULT VALUES; ROLLBACK".formatted(change));
+            statement.execute("INSERT INTO log DEFAULT VALUES");
+          }
+        }
+      }
+      assertThat(TestCluster.queryRows(connection, "TABLE log ORDER BY id"))
+          .hasSize(9)
+          .isEqualTo(TestCluster.queryRows(reference, "TABLE log ORDER BY id"));
+    }
+  }
+
+  @Test
+  void sequencesMatchPostgresAfterFailedWrites() throws Exception {
+    try (Connection connection = node.connect("");
+        Connection reference = connectToSource()) {
+      for (Connection target : List.of(connection, reference)) {
+        try (var statement = target.createStatement();
+            var batch = target.prepareStatement("INSERT INTO log VALUES (?)")) {
+          var copyApi = target.unwrap(PGConnection.class).getCopyAPI();
+          statement.execute(
+              "BEGIN; CREATE TEMP TABLE log (code int CHECK (code > 0), id int GENERATED ALWAYS AS IDENTITY)");
+          copyApi.copyIn("/* load */ COPY log (code) FROM STDIN (FREEZE)", new StringReader("1\n"));
+          statement.execute("COMMIT");
+          assertSqlState(statement, "INSERT INTO log SELECT generate_series(2, -2, -1)", "23514");
+          statement.execute("INSERT INTO log VALUES (2)");
+          assertThatThrownBy(
+                  () -> copyApi.copyIn("COPY log (code) FROM STDIN", new StringReader("1\n0\n1\n")))
+              .hasFieldOrPropertyWithValue("SQLState", "23514");
+          statement.execute("INSERT INTO log VALUES (3)");
+          for (int code : List.of(1, 1, 0, 1)) {
+            batch.setInt(1, code);
+            batch.addBatch();
+          }
+          assertThatThrownBy(batch::executeBatch).hasFieldOrPropertyWithValue("SQLState", "23514");
+          statement.execute("INSERT INTO log VALUES (4)");
+        }
+      }
+      assertThat(TestCluster.queryRows(connection, "TABLE log ORDER BY id"))
+          .hasSize(4)
+          .isEqualTo(TestCluster.queryRows(reference, "TABLE log ORDER BY id"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the write starts only after its query has succeeded",
+      withExceptions = AssertionError.class)
+  void insertWithAFailedQueryDoesNotReuseIdentityValues() throws SQLException {
+    assertFailureAdvancesSequence(
+        "INSERT INTO log SELECT 1 / n FROM generate_series(2, 0, -1) n", "22012");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "COPY FREEZE runs without a savepoint",
+      withExceptions = AssertionError.class)
+  void failedCopyFreezeDoesNotReuseIdentityValues() throws SQLException {
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE TEMP TABLE log (code int CHECK (code > 0), id int GENERATED ALWAYS AS IDENTITY)");
+      statement.execute("BEGIN; TRUNCATE log");
+      var copyApi = connection.unwrap(PGConnection.class).getCopyAPI();
+      assertThatThrownBy(
+              () -> copyApi.copyIn("COPY log (code) FROM STDIN (FREEZE)", new StringReader("0\n")))
+          .hasFieldOrPropertyWithValue("SQLState", "23514");
+      statement.execute("ROLLBACK; INSERT INTO log VALUES (1)");
+      assertThat(TestCluster.queryRows(connection, "TABLE log")).containsExactly("1|2");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a cancelled write does not read its sequences",
+      withExceptions = AssertionError.class)
+  void cancelledInsertDoesNotReuseIdentityValues() throws SQLException {
+    assertFailureAdvancesSequence(
+        "SET statement_timeout = 200; INSERT INTO log VALUES (1)"
+            + ", (length(factorial(20000 + random()::int)::text))".repeat(100),
+        "57014");
+  }
+
+  private static void assertFailureAdvancesSequence(String sql, String expectedState)
+      throws SQLException {
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE log (code int, id int GENERATED ALWAYS AS IDENTITY)");
+      assertSqlState(statement, sql, expectedState);
+      statement.execute("INSERT INTO log VALUES (0)");
+      assertThat(TestCluster.queryRows(connection, "SELECT code FROM log WHERE id > 1"))
+          .containsExactly("0");
     }
   }
 
@@ -504,9 +615,6 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ALTER TABLE is a later statement of the private transaction",
-      withExceptions = AssertionError.class)
   void statementTimestampEqualsNowInTheDefaultOfANewColumn() throws SQLException {
     try (Connection connection = node.connect("");
         var statement = connection.createStatement()) {
@@ -515,6 +623,32 @@ class TemporaryTableTypesTest {
           "ALTER TABLE log ADD is_equal boolean DEFAULT statement_timestamp() = now()");
       assertThat(TestCluster.queryRows(connection, "SELECT id FROM log WHERE is_equal"))
           .containsExactly("1");
+    }
+  }
+
+  @Test
+  void alterTableKeepsStatementTimestampInTheDefinition() throws SQLException {
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute(
+          """
+          CREATE TEMP TABLE log (at timestamptz CHECK (at = statement_timestamp()), note text DEFAULT 'LEAST(LEAST(now()))');
+          INSERT INTO log VALUES (now());
+          ALTER TABLE log ALTER at TYPE timestamptz USING now();
+          ALTER TABLE log ADD added timestamptz DEFAULT pg_catalog.statement_timestamp() CHECK (added = now())
+          """);
+      assertThat(
+              TestCluster.queryRows(
+                  connection,
+                  """
+                  SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'log'::regclass
+                  UNION ALL SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE conrelid = 'log'::regclass
+                  """))
+          .containsExactlyInAnyOrder(
+              "'LEAST(LEAST(now()))'::text",
+              "statement_timestamp()",
+              "(at = statement_timestamp())",
+              "(added = now())");
     }
   }
 
@@ -620,9 +754,9 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  @IntermittentFailure("a node drops and creates a changed domain without waiting for writes")
   void writeSurvivesAConcurrentChangeOfItsDomain() throws SQLException {
-    server.executeScript("a", "CREATE DOMAIN crane AS int; CREATE TABLE quays (crane crane)");
+    server.executeScript(
+        "a", "CREATE DOMAIN crane AS int DEFAULT 1; CREATE TABLE quays (crane crane)");
     node.awaitTable("a.quays");
     try (Connection connection = node.connect("");
         var statement = connection.createStatement()) {
@@ -636,11 +770,13 @@ class TemporaryTableTypesTest {
       try {
         do {
           assertThatNoException()
-              .isThrownBy(() -> statement.execute("INSERT INTO copy VALUES (1)"));
+              .isThrownBy(() -> statement.execute("INSERT INTO copy VALUES (1), (DEFAULT)"));
         } while (!change.isDone());
       } finally {
         change.join();
       }
+      assertThat(TestCluster.queryRows(connection, "SELECT DISTINCT crane FROM copy"))
+          .containsExactly("1");
     }
   }
 
@@ -677,6 +813,11 @@ class TemporaryTableTypesTest {
                   "SELECT relname FROM pg_class WHERE relpersistence = 't' AND relkind = 'r' ORDER BY 1"))
           .containsExactly("other", "saved");
     }
+  }
+
+  private static Connection connectToSource() throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:%d/a?user=reader".formatted(server.getPort()));
   }
 
   private static void assertSqlState(Statement statement, String sql, String expectedState) {
