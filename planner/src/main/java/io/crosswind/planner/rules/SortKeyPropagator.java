@@ -251,7 +251,19 @@ final class SortKeyPropagator {
           }
           default -> SortedRows.ofUnordered(relation);
         };
-    return rows.keys().isEmpty() ? SortedRows.ofUnordered(relation) : rows;
+    if (rows.keys().isEmpty()) {
+      return SortedRows.ofUnordered(relation);
+    }
+    // A join or a window puts its input's keys before its own columns, but scans of a common table
+    // bind columns by position.
+    List<Variable> columns = new ArrayList<>(relation.columns());
+    for (SortKey key : rows.keys()) {
+      if (!columns.contains(key.variable())) {
+        columns.add(key.variable());
+      }
+    }
+    return new SortedRows(
+        Relations.project(rows.relation(), columns), rows.keys(), rows.mayLoseOrder());
   }
 
   private SortedRows inheritKeys(Relation operator) {

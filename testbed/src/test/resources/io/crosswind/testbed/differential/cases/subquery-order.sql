@@ -37,6 +37,20 @@ WITH q AS (SELECT id FROM sorted_scans ORDER BY score DESC LIMIT 50)
 SELECT ARRAY(SELECT (SELECT max(s.id) FROM sorted_scans s WHERE s.score = q.id) FROM q), ARRAY(TABLE q UNION ALL TABLE q), 65 IN (TABLE q);
 SELECT ARRAY(SELECT (SELECT max(id) FROM sorted_scans WHERE score = n) FROM generate_series(700, 1, -1) n);
 
+-- Sort keys do not shift the columns of a common table over a join.
+WITH t AS (SELECT id, n FROM (SELECT id FROM sorted_accounts ORDER BY id LIMIT 2) a, generate_series(100, 100 + id) n)
+SELECT id, array_agg(n), (SELECT sum(n) FROM t) FROM t GROUP BY 1;
+WITH w AS MATERIALIZED (SELECT id FROM sorted_scans ORDER BY score DESC LIMIT 3), t AS (SELECT * FROM w, LATERAL (SELECT count(*) n FROM sorted_accounts a WHERE a.id < w.id) c)
+SELECT id, array_agg(n), (SELECT sum(n) FROM t), (SELECT count(*) FROM w) FROM t GROUP BY 1;
+
+-- Sort keys do not shift the columns of a common table over a window.
+WITH w AS MATERIALIZED (SELECT id FROM sorted_scans ORDER BY score DESC LIMIT 3), t AS (SELECT id, max(id) OVER () m FROM w)
+SELECT id, array_agg(m + n), (SELECT sum(m) FROM t), (SELECT count(*) FROM w) FROM t, generate_series(id, id + 1) n GROUP BY 1;
+
+-- A granted view, which is a subquery with OFFSET 0, does not return its sort key.
+WITH w AS MATERIALIZED (SELECT * FROM (SELECT id FROM sorted_scans WHERE id < 4 ORDER BY score DESC OFFSET 0) v), t AS (SELECT * FROM w, generate_series(1, id) n)
+SELECT id, array_agg(n), (SELECT sum(n) FROM t), (SELECT count(*) FROM w) FROM t GROUP BY 1;
+
 -- UNION ALL keeps the order of its inputs.
 SELECT array_agg(id) FROM (SELECT id FROM (SELECT s.id FROM sorted_scans s ORDER BY s.score DESC) q UNION ALL SELECT 0 UNION ALL (SELECT id FROM sorted_accounts ORDER BY id::text)) r;
 SELECT ARRAY((SELECT id FROM generate_series(1, 5) id ORDER BY 1 DESC) UNION ALL SELECT 0);
