@@ -7,10 +7,11 @@
 **Cause.** The fix of [domain-writes](bug-domain-writes.md) refused every literal that it could not check, even one that is never stored.
 
 **Fix.** That refusal skips `DELETE`, and the literals and parameters in a query's boolean expressions. Constraints that a node can evaluate still apply to them.
+A refused `UPDATE` runs again as two statements: one finds its rows like a `DELETE`, and one assigns their values under all constraints.
 
-**Open.** `UPDATE ... WHERE` still refuses such a literal: one statement parses its condition and its new values. Undoing the earlier fix would store invalid values.
+**Open.** A condition accepts a literal that the source's function would reject, as a plain query does.
 
-**Test.** `TemporaryTableTypesTest.constraintWithASourceFunctionAllowsLiteralsInConditions`, which failed without the fix.
-`constraintWithASourceFunctionAllowsALiteralInAnUpdateCondition` and `constraintWithASourceFunctionRejectsAnInvalidLiteralInACondition` are expected to fail.
+**Test.** `TemporaryTableTypesTest.constraintWithASourceFunctionAllowsLiteralsInConditions` and `constraintWithASourceFunctionAllowsALiteralInAnUpdateCondition`, which failed without the fix.
+`constraintWithASourceFunctionRejectsAnInvalidLiteralInACondition` is expected to fail.
 
-**Cost.** As in a plain query, such a condition accepts a literal that the source's function would reject.
+**Cost.** Such an `UPDATE` loads its table twice; not measured.

@@ -8,7 +8,8 @@
 
 **Fix.** A write waits for a running change of types. If one starts meanwhile, the write discards its outcome and runs again, within its timeout.
 It takes no lock, so a slow write does not delay the change.
+A prepared write kept the old OID of its parameter's type, and failed with XX000 from then on. It now follows the type's name.
 
-**Test.** `TemporaryTableTypesTest.writeSurvivesAConcurrentChangeOfItsDomain`, which failed intermittently without the fix.
+**Test.** `TemporaryTableTypesTest.writeSurvivesAConcurrentChangeOfItsDomain`, which failed intermittently without the fix, and `preparedWriteSurvivesAChangeOfItsParameterDomain`, which always did.
 
 **Cost.** A change of any imported type repeats each running write, also one that does not use the type.

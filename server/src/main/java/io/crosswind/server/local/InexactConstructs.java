@@ -23,10 +23,16 @@ import java.util.stream.Stream;
  *     that this server can only sort by
  */
 record InexactConstructs(Map<Long, String> domainNames, Set<Long> localeFunctionOids) {
-  /** Only a cast to a domain has the field {@code coercionformat}. */
+  /**
+   * Only a cast to a domain has the field {@code coercionformat}. The group {@code assignment}
+   * matches if it converts a whole column of an INSERT, or its elements. The write checks those
+   * values, unless {@link QueryTree#removeImplicitArrayModifiers} removes the cast.
+   */
   private static final Pattern DOMAIN_CAST_PATTERN =
       Pattern.compile(
-          " :resulttype (\\d+) :resulttypmod -?\\d+ :resultcollid \\d+ :coercionformat ");
+          "(?<arrayModifier> :resulttypmod \\d+ :resultcollid \\d+ :coerceformat 2 :location -?\\d+\\})?"
+              + " :resulttype (?<oid>\\d+) :resulttypmod -?\\d+ :resultcollid \\d+ :coercionformat "
+              + "(?=(?<assignment>2 :location -?\\d+\\}( :resulttype [^{}]* :coerceformat 2 :location -?\\d+\\})? :resno )?)");
 
   private static final String DOMAINS_SQL =
       """
@@ -67,8 +73,9 @@ record InexactConstructs(Map<Long, String> domainNames, Set<Long> localeFunction
   void checkTree(QueryTree tree) {
     if (!domainNames.isEmpty()) {
       for (Matcher cast = DOMAIN_CAST_PATTERN.matcher(tree.nodeText()); cast.find(); ) {
-        String name = domainNames.get(Long.parseLong(cast.group(1)));
-        if (name != null) {
+        String name = domainNames.get(Long.parseLong(cast.group("oid")));
+        if (name != null
+            && (cast.group("assignment") == null || cast.group("arrayModifier") != null)) {
           throw new QueryException(
               SqlState.FEATURE_NOT_SUPPORTED,
               ("cannot cast to domain %s, because only its source can check one of its constraints;"

@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
  * arguments. {@code $7} becomes a call {@code marker(7)} of a function that returns its type, and
  * the calls become parameters again in the tree .
  */
-final class ParameterMarkers {
+public final class ParameterMarkers {
   static final int MAX_ARGUMENT_COUNT = 100;
 
   private static final Pattern CALL_NODE =
@@ -69,7 +69,7 @@ final class ParameterMarkers {
   }
 
   /** Replaces each {@code $number} in {@code sql} with the result of {@code formatter}. */
-  static String replaceParameters(String sql, IntFunction<String> formatter) {
+  public static String replaceParameters(String sql, IntFunction<String> formatter) {
     List<SqlToken> tokens = SqlLexer.tokenizeSql(sql);
     var marked = new StringBuilder();
     int copiedEnd = 0;

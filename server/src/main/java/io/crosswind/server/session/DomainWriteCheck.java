@@ -25,6 +25,7 @@ import java.util.regex.Pattern;
  */
 final class DomainWriteCheck {
   private static final String NOT_NULL_VIOLATION = "23502";
+  private static final String REFUSAL_PREFIX = "cannot write a new value of domain";
 
   /** IS NOT NULL would test the fields of a composite value. */
   private static final UserType.Constraint NOT_NULL =
@@ -59,6 +60,11 @@ final class DomainWriteCheck {
           .sorted(Comparator.comparing(UserType.Constraint::needsSource))
           .forEach(constraint -> checks.add(new Check(domain.name(), constraint)));
     }
+  }
+
+  /** Returns whether {@code failure} refuses a value that only a source can check. */
+  static boolean isRefusal(QueryException failure) {
+    return failure.getError().message().startsWith(REFUSAL_PREFIX);
   }
 
   boolean hasConstraints() {
@@ -112,8 +118,8 @@ final class DomainWriteCheck {
       error =
           QueryError.of(
               SqlState.FEATURE_NOT_SUPPORTED,
-              "cannot write a new value of domain %s, because only its source can check constraint \"%s\"; give the column the domain's base type"
-                  .formatted(domain, constraint.name()));
+              "%s %s, because only its source can check constraint \"%s\"; give the column the domain's base type"
+                  .formatted(REFUSAL_PREFIX, domain, constraint.name()));
     } else {
       error =
           error.withMessage(

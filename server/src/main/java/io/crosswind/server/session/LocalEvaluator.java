@@ -37,6 +37,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -254,6 +255,32 @@ public final class LocalEvaluator {
   int findTypeOid(ValueType type, SessionSettings settings) {
     return Integer.parseUnsignedInt(
         queryValue(Command.of("SELECT $1::regtype::oid", type.name()), settings));
+  }
+
+  /** Returns the quoted, qualified name of the type {@code oid}. */
+  Optional<String> findTypeName(int oid) {
+    return queryOptionalValue(
+        Command.of(
+            "SELECT identity FROM pg_catalog.pg_identify_object('pg_catalog.pg_type'::pg_catalog.regclass, $1, 0)",
+            Integer.toUnsignedString(oid)));
+  }
+
+  Optional<Integer> findTypeOidByName(String qualifiedName) {
+    return queryOptionalValue(
+            Command.of("SELECT pg_catalog.to_regtype($1)::pg_catalog.oid", qualifiedName))
+        .map(Integer::parseUnsignedInt);
+  }
+
+  private Optional<String> queryOptionalValue(Command command) {
+    return database.runAndRollBack(
+        new CancellationToken(),
+        pipeline ->
+            Optional.ofNullable(
+                pipeline
+                    .executePipeline(List.of(command))
+                    .getFirst()
+                    .getFirstRow()
+                    .getNullableString(0)));
   }
 
   String readServerParameter(String name, SessionSettings settings) {

@@ -7,8 +7,10 @@ import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.query.AnalyzedQuery;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +22,8 @@ import java.util.stream.IntStream;
 
 /**
  * Finds the result columns that may contain a domain value that the query parses from text, JSON or
- * XML. The query does that without the constraints of {@link DomainWriteCheck}.
+ * XML, or casts for its INSERT. The query does that without the constraints of {@link
+ * DomainWriteCheck}.
  */
 final class ParsedColumns {
   private static final Pattern PARSING_ROUTINE =
@@ -28,8 +31,14 @@ final class ParsedColumns {
           "jsonb?_(populate|to)_record(set)?|" + Routine.TEXT_CAST + "|" + Routine.ARRAY_CAST);
   private static final Pattern PARSING_SYNTAX =
       Pattern.compile("(JSON_(QUERY|VALUE|TABLE|SERIALIZE|OBJECT|ARRAY)|XMLTABLE)\\(");
+  private static final Pattern TEXT_TYPE = Pattern.compile("(?s)text( COLLATE .*)?");
 
+  private final Catalog catalog;
   private final int clientParameterCount;
+
+  /** The column type of each parameter after those of the client. */
+  private final List<String> storedTypes;
+
   private final Set<Variable> parsedVariables = new HashSet<>();
 
   /** The text of the temporary tables' stored values. Its conversion creates no new value. */
@@ -37,12 +46,15 @@ final class ParsedColumns {
 
   private final Map<Integer, List<Variable>> columnsByTableId = new HashMap<>();
 
-  private ParsedColumns(int clientParameterCount) {
-    this.clientParameterCount = clientParameterCount;
+  private ParsedColumns(AnalyzedQuery query, Catalog catalog) {
+    this.catalog = catalog;
+    clientParameterCount = query.listClientParameterTypeOids().size();
+    storedTypes =
+        query.temporaryTables().stream().flatMap(table -> table.types().stream()).toList();
   }
 
-  static List<Integer> listIndexes(AnalyzedQuery query) {
-    var analysis = new ParsedColumns(query.listClientParameterTypeOids().size());
+  static List<Integer> listIndexes(AnalyzedQuery query, Catalog catalog) {
+    var analysis = new ParsedColumns(query, catalog);
     int previousCount;
     // The step of a recursion reads its own columns.
     do {
@@ -67,10 +79,8 @@ final class ParsedColumns {
     List<Variable> columns = relation.columns();
     switch (relation) {
       case Relation.TableFunction function -> {
-        if (readsTemporaryTable(function)) {
-          storedTexts.addAll(columns);
-        } else if (Scalars.contains(
-            function.item(), node -> isConversion(node) || isParsed(node))) {
+        markStoredTexts(function);
+        if (Scalars.contains(function.item(), node -> isConversion(node) || isParsed(node))) {
           parsedVariables.addAll(columns);
         }
       }
@@ -92,10 +102,32 @@ final class ParsedColumns {
     }
   }
 
-  private boolean readsTemporaryTable(Relation.TableFunction function) {
-    return Scalars.contains(
+  /** A column of type text needs no conversion, so any cast of it is the client's. */
+  private void markStoredTexts(Relation.TableFunction function) {
+    List<String> types = new ArrayList<>();
+    Scalars.visit(
         function.item(),
-        node -> node instanceof Scalar.Parameter(int number, _) && number > clientParameterCount);
+        node -> {
+          if (node instanceof Scalar.Parameter(int number, _)
+              && number > clientParameterCount
+              && number <= clientParameterCount + storedTypes.size()) {
+            types.add(storedTypes.get(number - clientParameterCount - 1));
+          }
+        });
+    for (int index = 0; index < types.size(); index++) {
+      if (!TEXT_TYPE.matcher(types.get(index)).matches()) {
+        storedTexts.add(function.columns().get(index));
+      }
+    }
+  }
+
+  private boolean hasOmittedConstraint(ValueType domain) {
+    return catalog.userTypes().stream()
+        .filter(type -> type.name().equals(domain.name()))
+        .anyMatch(type ->
+            type.hasOmittedConstraint()
+                || type.members().stream()
+                    .anyMatch(base -> base.name().isEmpty() && hasOmittedConstraint(base.type())));
   }
 
   private void markColumns(List<Variable> columns, List<? extends Scalar> values) {
@@ -128,8 +160,12 @@ final class ParsedColumns {
       return true;
     }
     return Scalars.listRoutines(scalar).stream()
-            .anyMatch(routine -> PARSING_ROUTINE.matcher(routine.implementation()).matches())
-        && !storedTexts.containsAll(Scalars.listOperands(scalar));
+            .map(Routine::implementation)
+            .anyMatch(name ->
+                name.equals(Routine.DOMAIN_CAST)
+                    ? hasOmittedConstraint(scalar.type())
+                    : PARSING_ROUTINE.matcher(name).matches())
+        && !Scalars.contains(scalar, storedTexts::contains);
   }
 
   private static boolean mayContainDomain(ValueType type) {

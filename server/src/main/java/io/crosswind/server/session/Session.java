@@ -45,6 +45,7 @@ public final class Session implements AutoCloseable {
   private final Transaction transaction;
   private final ViewWriter viewWriter;
   private final TableWriter tableWriter;
+  private final ImportedTypeOids importedTypeOids;
   private volatile CancellationToken request = new CancellationToken();
   private volatile @Nullable QueryError endReason;
   private long receivedNanos;
@@ -69,9 +70,11 @@ public final class Session implements AutoCloseable {
             notices,
             objects,
             viewWriter::commitViews);
+    importedTypeOids = new ImportedTypeOids(dispatcher.getEvaluator());
     tableWriter =
         new TableWriter(
             transaction,
+            importedTypeOids,
             () ->
                 new TableEditor(
                     dispatcher.getEvaluator(),
@@ -353,6 +356,10 @@ public final class Session implements AutoCloseable {
    * created again.
    */
   public List<Integer> resolveParameterTypes(PreparedStatement prepared) {
+    if (prepared.statement() instanceof Statement.ChangeTable) {
+      return importedTypeOids.resolveOids(
+          prepared.parameterTypeOids(), getParameters().getTimeoutMillis(), request);
+    }
     List<Integer> typeOids = new ArrayList<>(prepared.parameterTypeOids());
     for (int index = 0; index < typeOids.size() && prepared.query() != null; index++) {
       ValueType type = prepared.getQuery().parameterTypes().get(index);

@@ -204,6 +204,42 @@ record TableEditor(
         });
   }
 
+  /** Checks the condition of {@code update} like that of a DELETE. */
+  Outcome updateRows(TemporaryTable table, ConditionalUpdate update) {
+    UnaryOperator<String> clockBinder = WriteParser::replaceStatementTimestamp;
+    Function<PipelineExecutor, List<String>> write =
+        pipeline -> {
+          Command query = update.createRowIdQuery();
+          pipeline.executePipeline(List.of(Command.of("SAVEPOINT before_condition")));
+          CommandResult rowIds =
+              new DomainWriteCheck(
+                      pipeline,
+                      evaluator.getCatalog(),
+                      table,
+                      query.getSql(),
+                      /* storesValues= */ false)
+                  .runWrite(
+                      clockBinder,
+                      createSessionSettings(),
+                      () -> pipeline.executePipeline(List.of(query)).getFirst());
+          pipeline.executePipeline(List.of(Command.of("ROLLBACK TO before_condition")));
+          Command execution = update.createUpdate(rowIds.getFirstRow().getNullableString(0));
+          return executeCheckedCommands(
+              table, Effect.CHANGES_ROWS, clockBinder, List.of(execution), pipeline);
+        };
+    try {
+      return retryOnTypeChange(() ->
+          changeRows(
+              table,
+              Effect.CHANGES_ROWS,
+              /* advancesSequencesOnFailure= */ true,
+              clockBinder,
+              write));
+    } catch (QueryException failure) {
+      throw new QueryException(failure.getError().withoutPosition(), failure);
+    }
+  }
+
   /** PostgreSQL refuses COPY FREEZE after a savepoint. */
   private static boolean mayFreezeRows(String sql) {
     return Ascii.toLowerCase(sql).contains("freeze")
@@ -365,7 +401,8 @@ record TableEditor(
         () -> executeDefinition(table, sql, newName, otherTables, likeContext));
   }
 
-  private <T> T retryOnTypeChange(Supplier<T> action) {
+  /** See {@link LocalEvaluator#retryOnTypeChange}. */
+  <T> T retryOnTypeChange(Supplier<T> action) {
     return evaluator.retryOnTypeChange(parameters.getTimeoutMillis(), cancellation, action);
   }
 

@@ -44,6 +44,7 @@ final class TableWriter {
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
 
   private final Transaction transaction;
+  private final ImportedTypeOids importedTypeOids;
   private final Supplier<TableEditor> editor;
   private final Runnable viewInstaller;
   private final Supplier<MemoryAccount> memoryAccounts;
@@ -51,11 +52,13 @@ final class TableWriter {
 
   TableWriter(
       Transaction transaction,
+      ImportedTypeOids importedTypeOids,
       Supplier<TableEditor> editor,
       Runnable viewInstaller,
       Supplier<MemoryAccount> memoryAccounts,
       Consumer<Notice> notices) {
     this.transaction = transaction;
+    this.importedTypeOids = importedTypeOids;
     this.editor = editor;
     this.viewInstaller = viewInstaller;
     this.memoryAccounts = memoryAccounts;
@@ -68,7 +71,17 @@ final class TableWriter {
     return change.text().sql().contains("$")
         ? relocateErrors(
             change.text(),
-            () -> editor.get().inferParameterTypes(table, change.text().sql(), declaredOids))
+            () ->
+                editor
+                    .get()
+                    .retryOnTypeChange(() -> {
+                      List<Integer> typeOids =
+                          editor
+                              .get()
+                              .inferParameterTypes(table, change.text().sql(), declaredOids);
+                      importedTypeOids.recordNames(typeOids);
+                      return typeOids;
+                    }))
         : declaredOids;
   }
 
@@ -264,7 +277,7 @@ final class TableWriter {
     if (!hasOmittedConstraints()) {
       return;
     }
-    for (int index : ParsedColumns.listIndexes(query)) {
+    for (int index : ParsedColumns.listIndexes(query, editor.get().evaluator().getCatalog())) {
       String type = query.relation().columns().get(index).type().name();
       Command cast =
           Command.of(
@@ -369,29 +382,12 @@ final class TableWriter {
       changeDefinition(table, change.text(), table.name(), null);
       return List.of(change.command());
     }
-    Effect effect =
-        switch (change.command()) {
-          case "INSERT" -> Effect.ADDS_ROWS;
-          case "DELETE" -> Effect.REMOVES_ROWS;
-          default -> Effect.CHANGES_ROWS;
-        };
-    String sql = WriteParser.replaceStatementTimestamp(change.text().sql());
-    List<Command> executions =
-        portals.stream()
-            .map(portal ->
-                Command.of(sql, portal.parameterValues.toArray(String[]::new))
-                    .withParameterTypes(portal.prepared.parameterTypeOids()))
-            .toList();
-    return relocateErrors(
-        change.text(),
-        () -> {
-          portals.stream()
-              .map(portal -> portal.prepared.parameterTypeOids())
-              .distinct()
-              .forEach(typeOids ->
-                  editor.get().checkStatementCasts(table, change.text().sql(), typeOids));
-          return changeRows(table, effect, executions);
-        });
+    TableEditor.Outcome outcome =
+        relocateErrors(
+            change.text(),
+            () -> editor.get().retryOnTypeChange(() -> changeRows(table, change, portals)));
+    storeTable(transaction.getTables(), outcome.table());
+    return outcome.commandTags();
   }
 
   private String copyRows(Statement.CopyFrom copy, CopySource source) {
@@ -459,10 +455,47 @@ final class TableWriter {
                     .changeDefinition(table, text.sql(), newName, otherTables, likeContext)));
   }
 
-  private List<String> changeRows(TemporaryTable table, Effect effect, List<Command> executions) {
-    TableEditor.Outcome outcome = editor.get().changeRows(table, effect, executions);
-    storeTable(transaction.getTables(), outcome.table());
-    return outcome.commandTags();
+  private TableEditor.Outcome changeRows(
+      TemporaryTable table, Statement.ChangeTable change, List<Portal> portals) {
+    Effect effect =
+        switch (change.command()) {
+          case "INSERT" -> Effect.ADDS_ROWS;
+          case "DELETE" -> Effect.REMOVES_ROWS;
+          default -> Effect.CHANGES_ROWS;
+        };
+    String sql = WriteParser.replaceStatementTimestamp(change.text().sql());
+    List<Command> executions =
+        portals.stream()
+            .map(portal ->
+                Command.of(sql, portal.parameterValues.toArray(String[]::new))
+                    .withParameterTypes(resolveParameterTypes(portal)))
+            .toList();
+    portals.stream()
+        .map(this::resolveParameterTypes)
+        .distinct()
+        .forEach(
+            typeOids -> editor.get().checkStatementCasts(table, change.text().sql(), typeOids));
+    try {
+      return editor.get().changeRows(table, effect, executions);
+    } catch (QueryException failure) {
+      if (!change.command().equals("UPDATE") || !DomainWriteCheck.isRefusal(failure)) {
+        throw failure;
+      }
+      // The refused value may be in the condition, which stores nothing.
+      Portal portal = portals.getFirst();
+      ConditionalUpdate update =
+          ConditionalUpdate.parseUpdate(sql, portal.parameterValues, resolveParameterTypes(portal))
+              .orElseThrow(() -> failure);
+      return editor.get().updateRows(table, update);
+    }
+  }
+
+  private List<Integer> resolveParameterTypes(Portal portal) {
+    TableEditor current = editor.get();
+    return importedTypeOids.resolveOids(
+        portal.prepared.parameterTypeOids(),
+        current.parameters().getTimeoutMillis(),
+        current.cancellation());
   }
 
   /** Closes {@code inputMemory} before the table is charged, so that no row counts twice. */

@@ -557,9 +557,6 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "UPDATE parses its condition and its new values under the same constraints",
-      withExceptions = AssertionError.class)
   void constraintWithASourceFunctionAllowsALiteralInAnUpdateCondition() throws SQLException {
     createTaggedTable("drafts");
     try (Connection connection = node.connect("");
@@ -567,6 +564,23 @@ class TemporaryTableTypesTest {
       statement.execute("CREATE TEMP TABLE copy AS TABLE a.drafts");
       assertThatNoException()
           .isThrownBy(() -> statement.execute("UPDATE copy SET id = 2 WHERE tags = '{a}'"));
+      statement.execute("INSERT INTO copy VALUES (9)");
+      assertThat(statement.executeUpdate("UPDATE ONLY copy SET id = 0 WHERE tags = '{b}'"))
+          .isZero();
+      assertSqlState(statement, "UPDATE copy SET tags = '{bad}' WHERE tags = '{a}'", "0A000");
+      assertSqlState(statement, "UPDATE copy SET tags[1] = 'bad' WHERE tags = '{a}'", "0A000");
+      try (var update =
+          connection.prepareStatement(
+              "UPDATE copy c SET id = c.id + ?, tags = coalesce(?, tags) -- comment\nWHERE c.tags = ?")) {
+        update.setInt(1, 3);
+        update.setObject(2, null, Types.OTHER);
+        update.setObject(3, "{a}", Types.OTHER);
+        assertThat(update.executeUpdate()).isOne();
+        update.setObject(2, "{bad}", Types.OTHER);
+        assertThatThrownBy(update::executeUpdate).hasFieldOrPropertyWithValue("SQLState", "0A000");
+      }
+      assertThat(TestCluster.queryRows(connection, "TABLE copy ORDER BY id"))
+          .containsExactly("5|{a}", "9|null");
     }
   }
 
@@ -715,6 +729,68 @@ class TemporaryTableTypesTest {
   }
 
   @Test
+  void insertSelectChecksItsAssignmentCasts() throws SQLException {
+    server.executeScript(
+        "a",
+        """
+        CREATE DOMAIN flag AS varchar(3) COLLATE "C" NOT NULL; CREATE DOMAIN "Ensign" AS flag;
+        CREATE DOMAIN signals AS varchar(3)[] NOT NULL;
+        CREATE TABLE vessels AS SELECT 'old'::flag, 'old'::"Ensign" AS ensign, '{old}'::flag[] AS flags, '{}'::signals;
+        ALTER DOMAIN flag ADD CHECK (VALUE <> 'old') NOT VALID
+        """);
+    node.awaitTable("a.vessels");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute(
+          """
+          CREATE TEMP TABLE copy AS SELECT flag, ensign, flags FROM a.vessels;
+          CREATE TEMP TABLE lists AS SELECT signals FROM a.vessels;
+          CREATE TEMP TABLE upload AS SELECT word, '{' || word || '}' AS words FROM unnest('{old,new}'::text[]) word
+          """);
+      for (String columns :
+          List.of(
+              "word, ensign, flags",
+              "flag, lower(word), flags",
+              "flag, ensign, ARRAY[word]",
+              "flag, ensign, words::flag[]")) {
+        String insert =
+            "INSERT INTO copy SELECT " + columns + " FROM a.vessels, upload WHERE word = ";
+        assertThat(statement.executeUpdate(insert + "'new'")).as(columns).isOne();
+        assertSqlState(statement, insert + "'old'", "23514");
+      }
+      for (String table : List.of("a.vessels", "copy")) {
+        String rest = ", ensign, flags FROM " + table;
+        assertSqlState(statement, "INSERT INTO copy SELECT NULL" + rest, "23502");
+        assertSqlState(statement, "INSERT INTO copy SELECT 'old'" + rest, "23514");
+        assertSqlState(statement, "INSERT INTO copy SELECT lower(flag)" + rest, "23514");
+        assertSqlState(statement, "INSERT INTO copy SELECT flag || 'er'" + rest, "22001");
+        assertThat(statement.executeUpdate("INSERT INTO copy SELECT upper(flag)" + rest))
+            .isPositive();
+      }
+      assertThatThrownBy(() -> statement.execute("INSERT INTO lists SELECT NULL::text[]"))
+          .isInstanceOfSatisfying(
+              SQLException.class,
+              failure -> assertThat(failure.getSQLState()).isIn("23502", "0A000"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the query lacks this cast, so the write cannot trace it",
+      withExceptions = AssertionError.class)
+  void insertSelectAssignsToADomainOverAnArrayWithALength() throws SQLException {
+    server.executeScript(
+        "a", "CREATE DOMAIN codes AS varchar(3)[] NOT NULL; CREATE TABLE beacons (codes codes)");
+    node.awaitTable("a.beacons");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE copy AS TABLE a.beacons");
+      assertThatNoException()
+          .isThrownBy(() -> statement.execute("INSERT INTO copy SELECT ARRAY['a']"));
+    }
+  }
+
+  @Test
   @ExpectedToFail(
       value = "a write checks all values of a column that may contain parsed ones",
       withExceptions = AssertionError.class)
@@ -777,6 +853,47 @@ class TemporaryTableTypesTest {
       }
       assertThat(TestCluster.queryRows(connection, "SELECT DISTINCT crane FROM copy"))
           .containsExactly("1");
+    }
+  }
+
+  @Test
+  void preparedWriteSurvivesAChangeOfItsParameterDomain() throws SQLException {
+    server.executeScript("a", "CREATE DOMAIN winch AS int; CREATE TABLE tugs (winch winch)");
+    node.awaitTable("a.tugs");
+    try (Connection connection = node.connect("prepareThreshold=1");
+        var statement = connection.createStatement();
+        var insert = connection.prepareStatement("INSERT INTO copy VALUES (?)")) {
+      statement.execute("CREATE TEMP TABLE copy AS TABLE a.tugs");
+      insert.setObject(1, "1", Types.OTHER);
+      assertThat(insert.executeUpdate()).isOne();
+      server.executeScript(
+          "a", "ALTER DOMAIN winch ADD CHECK (VALUE > 0); CREATE TABLE new_tugs ()");
+      node.awaitTable("a.new_tugs");
+      assertThatNoException().isThrownBy(insert::executeUpdate);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the import has no attribute numbers",
+      withExceptions = AssertionError.class)
+  void replacedAttributeDoesNotKeepItsStoredValue() throws SQLException {
+    server.executeScript(
+        "a",
+        "CREATE TYPE toll AS (net int, fee int); CREATE TABLE bridges AS SELECT (1, 2)::toll AS toll");
+    node.awaitTable("a.bridges");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE copy AS TABLE a.bridges");
+      server.executeScript(
+          "a",
+          "ALTER TYPE toll DROP ATTRIBUTE fee, ADD ATTRIBUTE fee int; CREATE TABLE new_bridges ()");
+      node.awaitTable("a.new_bridges");
+      try {
+        assertThat(TestCluster.queryRows(connection, "TABLE copy")).containsExactly("(1,)");
+      } catch (SQLException failure) {
+        assertThat(failure.getSQLState()).isEqualTo("55000");
+      }
     }
   }
 
