@@ -14,4 +14,4 @@ New leases use the new role at once, within the rest of `max_connections`. A tak
 **Test.** In `SourceConnectionTest`: `snapshotSurvivesAHigherMaxConnections`, `runningStatementSurvivesAChangeOfRole`, `previousRoleSharesMaxConnectionsUntilItsLastLeaseCloses` and `takeoverClosesTheConnectionsOfThePreviousRole`.
 `runningStatementSurvivesAChangeOfRoleWithFewConnections` is expected to fail.
 
-**Cost.** New queries have fewer connections until the old role's queries end, and each role has its own slots. A gateway that is cut off in that time keeps the old role's connections until the server's timeouts end them.
+**Cost.** New queries have fewer connections until the old role's queries end, and each role has its own slots. It caused bug-operations-121.md.

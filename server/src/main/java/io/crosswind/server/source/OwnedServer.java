@@ -167,6 +167,7 @@ final class OwnedServer implements AutoCloseable {
       return false;
     }
     previous.isDraining = true;
+    previousSession.get().startWatchdog(config.url().user());
     previousSession.get().onClose(previous::close);
     predecessor = new Predecessor(previous, connectionCount);
     return true;

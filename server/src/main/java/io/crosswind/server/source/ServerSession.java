@@ -127,6 +127,12 @@ public interface ServerSession extends AutoCloseable {
    */
   int shrinkConnectionLimit();
 
+  /**
+   * Has the server end this session when a later gateway connects as {@code successorRole}, which
+   * cannot terminate it. Does not block.
+   */
+  void startWatchdog(String successorRole);
+
   /** Returns 1, or a fraction if the statement can share a connection with others. */
   double getConnectionShare(SourceStatement statement);
 

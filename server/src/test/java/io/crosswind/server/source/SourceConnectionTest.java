@@ -197,9 +197,6 @@ class SourceConnectionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a gateway cannot terminate the backends of another role",
-      withExceptions = AssertionError.class)
   void takeoverFromAnUnresponsiveGatewayClosesTheConnectionsOfThePreviousRole() throws IOException {
     try (var proxy = new TestProxy(server.getPort(), Duration.ZERO);
         var older = new TestGateway(TestGateway.createConfig(directory, proxy.getPort(), 20), 1);
@@ -212,6 +209,25 @@ class SourceConnectionTest {
         assertThat(queryValue(newer.openSnapshot(), "TABLE public.t")).isEqualTo("1");
         assertThat(countConnections("reader")).as("connections of the previous role").isZero();
       }
+    }
+  }
+
+  @Test
+  void cancelledWatchdogRestartsAndKeepsTheLeasesOfThePreviousRole() throws IOException {
+    String watchdogSql =
+        "SELECT count(%s) FROM pg_stat_activity WHERE application_name LIKE '%% watchdog' AND wait_event = 'PgSleep' AND query_start > to_timestamp(%d / 1e6)";
+    try (var node = new TestGateway(TestGateway.createConfig(directory, server.getPort(), 20), 1);
+        SnapshotLease lease = node.openSnapshot()) {
+      assertThat(queryValue(lease, "TABLE public.t")).isEqualTo("1");
+      changeRole(node, "seventh_reader");
+      waitUntil(() -> server.queryLong(watchdogSql.formatted("*", 0)) == 1);
+      long cancellationMicros =
+          server.queryLong("SELECT (1e6 * extract(epoch FROM now()))::bigint");
+
+      waitUntil(() -> server.queryLong(watchdogSql.formatted("pg_cancel_backend(pid)", 0)) == 1);
+
+      waitUntil(() -> server.queryLong(watchdogSql.formatted("*", cancellationMicros)) == 1);
+      assertThat(queryValue(lease, "SELECT session_user::text")).isEqualTo("reader");
     }
   }
 

@@ -12,6 +12,7 @@ import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.source.SourceDriver;
 import io.crosswind.server.source.SourceErrors;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Collectors;
 
 /**
@@ -20,20 +21,52 @@ import java.util.stream.Collectors;
  * <p>Each connection's {@code application_name} is {@code crosswind TAG EPOCH ROLE}, where TAG
  * identifies the node and the server. A new gateway terminates every session with a tag of its
  * cluster and an epoch up to its own, which a role may do to its own sessions. A gateway that sees
- * a control session with a higher epoch stays disconnected.
+ * a control session with a higher epoch stays disconnected. The sessions of a previous role are
+ * terminated by a watchdog statement of their own.
  */
 final class Fence {
   private static final String CLAIM_SQL =
       """
       WITH other AS MATERIALIZED (
         SELECT pid, split_part(application_name, ' ', 3)::bigint AS epoch,
-               split_part(application_name, ' ', 4) = 'control' AS is_control
+               split_part(application_name, ' ', 4) = 'control' AS is_control,
+               usename = session_user AS has_same_role
         FROM pg_stat_activity
-        WHERE application_name ~ ('^' || $1 || '[0-9]{1,18} ') AND usename = session_user
-          AND pid <> pg_backend_pid())
-      SELECT max(epoch) FILTER (WHERE is_control AND epoch > $2::bigint),
-             count(CASE WHEN epoch <= $2::bigint THEN pg_terminate_backend(pid) END)
+        WHERE application_name ~ ('^' || $1 || '[0-9]{1,18} ') AND pid <> pg_backend_pid())
+      SELECT max(epoch) FILTER (WHERE has_same_role AND is_control AND epoch > $2::bigint),
+             count(CASE WHEN has_same_role AND epoch <= $2::bigint THEN pg_terminate_backend(pid)
+                        WHEN epoch < $2::bigint THEN false END)
       FROM other\
+      """;
+
+  /**
+   * The arguments of {@code pg_stat_get_activity} are always null. They depend on {@code poll}, so
+   * that each call follows a sleep and reads the current sessions. The watchdog exits last.
+   */
+  private static final String WATCHDOG_SQL =
+      """
+      WITH RECURSIVE poll (checked_at) AS (
+        SELECT clock_timestamp()
+        UNION ALL
+        SELECT clock_timestamp() FROM poll WHERE (
+          SELECT bool_or(pid = $1::int) AND NOT bool_or(
+            CASE WHEN application_name ~ ('^' || $2 || '[0-9]{1,18} control$') AND pg_get_userbyid(usesysid) = $3::name
+              THEN split_part(application_name, ' ', 3)::bigint > $4::bigint ELSE false END)
+          FROM pg_stat_get_activity(
+            CASE WHEN concat(checked_at, pg_sleep(0.1), pg_stat_clear_snapshot()) = '' THEN 0 END)))
+      SELECT pg_terminate_backend(pid)
+      FROM (SELECT max(checked_at) AS checked_at FROM poll) AS last_poll,
+        pg_stat_get_activity(CASE WHEN checked_at IS NULL THEN 0 END)
+      WHERE starts_with(application_name, $5) AND pg_get_userbyid(usesysid) = session_user
+        AND backend_start <= checked_at
+      ORDER BY pid = pg_backend_pid()\
+      """;
+
+  private static final String WATCHDOG_SETTINGS_SQL =
+      """
+      SELECT set_config('role', 'none', true), set_config('application_name', $1, true),
+        set_config('statement_timeout', '0', true),
+        CASE WHEN current_setting('transaction_timeout', true) <> '0' THEN set_config('transaction_timeout', '0', true) END\
       """;
 
   /**
@@ -90,6 +123,24 @@ final class Fence {
             Integer.toString(processId),
             prefix + epoch + " ")
         .withCaching();
+  }
+
+  /**
+   * Returns commands that wait until the backend {@code controlProcessId} has exited, or a later
+   * gateway has connected as {@code successorRole}. They then terminate this gateway's sessions of
+   * their own role, even if this gateway hangs.
+   */
+  List<Command> createWatchdogCommands(int controlProcessId, String successorRole) {
+    return List.of(
+        Command.of("BEGIN"),
+        Command.of(WATCHDOG_SETTINGS_SQL, prefix + epoch + " watchdog"),
+        Command.of(
+            WATCHDOG_SQL,
+            Integer.toString(controlProcessId),
+            clusterPrefixRegex,
+            successorRole,
+            Long.toString(epoch),
+            prefix + epoch + " "));
   }
 
   /** Claims the server through the session's first connection, before any other is opened. */

@@ -33,9 +33,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Assembles the connections of a {@link ServerSession} and keeps them alive. */
 final class PostgresSession implements ServerSession {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PostgresSession.class);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(200);
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(1_500);
   private static final long HEARTBEAT_NANOS = Duration.ofSeconds(3).toNanos();
@@ -94,6 +97,7 @@ final class PostgresSession implements ServerSession {
   private final CancellationToken sessionToken;
   private final List<ControlConnection> controls;
   private final ControlConnection monitorControl;
+  private final int monitorProcessId;
   private final ExporterPool exporters;
   private final StatementMonitor statementMonitor;
   private final WorkerPool workers;
@@ -120,6 +124,7 @@ final class PostgresSession implements ServerSession {
     loginState =
         LoginState.parseResult(
             first.executePipeline(List.of(LoginState.createCommand())).getFirst());
+    monitorProcessId = first.getProcessId();
     monitorControl = new ControlConnection(first, sessionToken);
     boolean hasSpares = server.maxConnections() >= MIN_CONNECTIONS_WITH_SPARES;
     boolean hasSecondControl =
@@ -314,6 +319,30 @@ final class PostgresSession implements ServerSession {
   public int shrinkConnectionLimit() {
     workers.shrinkMaxSize();
     return controls.size() + workers.getMaxSize();
+  }
+
+  @Override
+  public void startWatchdog(String successorRole) {
+    List<Command> commands = fence.createWatchdogCommands(monitorProcessId, successorRole);
+    Thread.startVirtualThread(() -> {
+      while (!sessionToken.isCancelled()) {
+        executeWatchdog(commands);
+        Uninterruptibles.sleepUninterruptibly(IDLE_INTERVAL);
+      }
+    });
+  }
+
+  private void executeWatchdog(List<Command> commands) {
+    try {
+      Worker worker = workers.acquireWorker(false, sessionToken);
+      try {
+        worker.connection.executePipeline(commands);
+      } finally {
+        workers.releaseWorker(worker);
+      }
+    } catch (QueryException failure) {
+      LOGGER.debug("the watchdog at server {} has ended: {}", server.name(), failure.getMessage());
+    }
   }
 
   @Override

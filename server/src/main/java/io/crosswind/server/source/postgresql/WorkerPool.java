@@ -75,10 +75,10 @@ final class WorkerPool {
     growPool(0);
   }
 
-  /** Lowers {@code maxSize} to the leased workers and the spares. */
+  /** Lowers {@code maxSize} to the leased workers, the spares and one for the watchdog. */
   synchronized void shrinkMaxSize() {
     int leasedCount = workers.size() - idleWorkers.size();
-    maxSize = Math.min(maxSize, leasedCount + Math.max(SPARE_COUNT, openingCount));
+    maxSize = Math.min(maxSize, leasedCount + Math.max(SPARE_COUNT + 1, openingCount));
     while (workers.size() + openingCount > maxSize && !idleWorkers.isEmpty()) {
       discardWorker(idleWorkers.remove());
     }
