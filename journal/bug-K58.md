@@ -4,7 +4,8 @@
 
 **Cause.** A scan pauses between page ranges. A view has no row addresses, and a partitioned table's are usable only with grants on its partitions.
 
-**Not fixed.** Pausing a single statement would take a cursor, which gives up the source's parallel workers and holds a connection for the pause.
-That is a new kind of scan, and it was not tried. Rows are unaffected.
+**Attempt.** A cursor with a pause between fetches was tried in SQL, on a view of 500,000 rows. The first `FETCH 1000` read 1,000 rows for a plain scan, but all 500,000 with a selective filter or an aggregate, which Crosswind pushes down. PostgreSQL rejects `ctid` and `TABLESAMPLE` on a view.
+
+**Not fixed.** A cursor would pause only scans that return most rows, and hold a connection meanwhile. Page ranges need the view's definition inlined and grants on its tables. Rows are unaffected.
 
 **Test.** `IncompleteCatalogTest.canScanAViewInPageRanges` is expected to fail.
