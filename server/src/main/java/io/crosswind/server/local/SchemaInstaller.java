@@ -237,7 +237,8 @@ final class SchemaInstaller {
     SessionSettings settings = editor.getSettings(definition);
     EnumLabelBindings.checkLabels(definition, schema.catalog());
     editor.connection().execute("BEGIN");
-    String sql = editor.adaptToInputs(definition);
+    String sql =
+        editor.adaptToInputs(MultirangeNames.resolveTypes(editor, definition, schema.catalog()));
     QueryAnalyzer.ParsedStatement statement =
         analyzer.parseStatement(
             editor.connection(), sql, List.of(), settings, schema, /* isInsert= */ false);

@@ -368,7 +368,8 @@ final class SchemaOverlay {
     editor.connection().execute("SAVEPOINT creation");
     try {
       EnumLabelBindings.checkLabels(view, schema.catalog());
-      String sql = editor.adaptToInputs(view);
+      String sql =
+          editor.adaptToInputs(MultirangeNames.resolveTypes(editor, view, schema.catalog()));
       editor.createOrReplaceView(view.name(), List.of(), sql, editor.getSettings(view));
       TypeBindings.checkView(editor, view, sql, schema.catalog());
       if (!isClientView(view)) {

@@ -31,7 +31,7 @@ public final class TypeBindings {
           + " FROM pg_attribute JOIN pg_collation ON oid = attcollation WHERE attrelid = to_regclass($1)";
 
   /** A multirange's definition creates nothing. */
-  private static final String MULTIRANGE_PREFIX = "SELECT ";
+  static final String MULTIRANGE_PREFIX = "SELECT ";
 
   /** This part of a range's definition changes when its multirange is first imported. */
   private static final Pattern MULTIRANGE_NAME = Pattern.compile(", MULTIRANGE_TYPE_NAME = .*");

@@ -3,11 +3,13 @@ package io.crosswind.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.cluster.SavedView;
 import io.crosswind.server.cluster.ViewTransaction;
 import io.crosswind.server.http.ApiClient;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
+import io.crosswind.server.query.ViewDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +21,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -242,11 +245,38 @@ class ViewRecoveryTest {
 
   @Test
   @ExpectedToFail(
-      value = "a cursor is reopened if the OID of a column's type changes",
+      value = "a cursor fails if the OID of a column's type changes",
       withExceptions = AssertionError.class)
   void restartedCursorReturnsWholeRowsOfTheTableMappingOfTheSubmission() throws Exception {
     assertThat(queryDuringEntryEdit("SELECT", ViewRecoveryTest::fetchWholeRows))
         .isEqualTo("[(301)|{(301)}]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a binary result is encoded with the installed row type",
+      withExceptions = AssertionError.class)
+  void restartReturnsBinaryWholeRowsOfTheTableMappingOfTheSubmission() throws Exception {
+    // One field of type integer (OID 23), with 4 bytes and the value 301.
+    assertThat(queryDuringEntryEdit("SELECT", ViewRecoveryTest::queryBinaryWholeRow))
+        .isEqualTo("%08x%08x%08x%08x".formatted(1, 23, 4, 301));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a write of a temporary table parses whole rows with the installed row type",
+      withExceptions = AssertionError.class)
+  void restartedWriteStoresWholeRowsOfTheTableMappingOfTheSubmission() throws Exception {
+    assertThat(queryDuringEntryEdit("SELECT", ViewRecoveryTest::storeWholeRows))
+        .isEqualTo("[(301)|{(301)}]");
+  }
+
+  @Test
+  void cursorAndWriteNeverReadWholeRowsOfAnEditedEntry() throws Exception {
+    assertThat(queryDuringEntryEdit("SELECT", ViewRecoveryTest::fetchWholeRows))
+        .isIn("[(301)|{(301)}]", "40001");
+    assertThat(queryDuringEntryEdit("SELECT", ViewRecoveryTest::storeWholeRows))
+        .isIn("[(301)|{(301)}]", "40001");
   }
 
   @Test
@@ -256,6 +286,28 @@ class ViewRecoveryTest {
             + " FROM (SELECT array_agg(f ORDER BY n) AS a FROM fees f, sales.gated) q";
     assertThat(queryDuringEntryEdit("SELECT", cluster -> describeOutcome(cluster, sql)))
         .isEqualTo("[(301)|t|fees]");
+  }
+
+  private static String queryBinaryWholeRow(TestCluster cluster) {
+    String typeOid = cluster.runQuery(0, "SELECT 'fees'::regtype::oid");
+    try (Connection connection =
+            cluster.connect(0, "root", "prepareThreshold=-1", "binaryTransferEnable=" + typeOid);
+        var statement = connection.prepareStatement(WHOLE_ROW_SQL);
+        var rows = statement.executeQuery()) {
+      return rows.next() ? HexFormat.of().formatHex(rows.getBytes(1)) : "";
+    } catch (SQLException failure) {
+      return failure.getSQLState();
+    }
+  }
+
+  private static String storeWholeRows(TestCluster cluster) {
+    try (Connection connection = cluster.connect(0, "root", "preferQueryMode=simple");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMPORARY TABLE stored (first_row, all_rows) AS " + WHOLE_ROW_SQL);
+      return TestCluster.queryRows(connection, "TABLE stored").toString();
+    } catch (SQLException failure) {
+      return failure.getSQLState();
+    }
   }
 
   private static String fetchWholeRows(TestCluster cluster) {
@@ -303,20 +355,9 @@ class ViewRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "0.2.0 gave both multiranges one name, which now means that of the first source",
-      withExceptions = AssertionError.class)
   void viewOfEarlierReleaseKeepsAConstantOfAMultirangeThatSourcesDefineDifferently() {
     try (TestCluster cluster = TestCluster.startUnshared(1)) {
-      String schemaSql =
-          """
-          CREATE TYPE spanrange AS RANGE (subtype = %s);
-          CREATE TABLE spans AS SELECT '{[1,3)}'::spanmultirange AS s
-          """;
-      cluster.getSource().executeScript("crm", schemaSql.formatted("integer"));
-      TestPostgres.waitUntil(() -> cluster.runQuery(0, "TABLE crm.spans").equals("{[1,3)}"));
-      cluster.getSource().executeScript("sales", schemaSql.formatted("numeric"));
-      TestPostgres.waitUntil(() -> cluster.runQuery(0, "TABLE sales.spans").equals("{[1,3)}"));
+      createSpanTables(cluster);
 
       String deparsedSql = "SELECT COALESCE(s, '{}'::public.spanmultirange) AS s FROM sales.spans";
       long id = ViewTransaction.createId();
@@ -330,7 +371,76 @@ class ViewRecoveryTest {
 
       TestPostgres.waitUntil(() -> !cluster.runQuery(0, "TABLE all_spans").startsWith("42P01"));
       assertThat(cluster.runQuery(0, "TABLE all_spans")).isEqualTo("{[1,3)}");
+
+      // The migration records this type while the node has the schema that 0.2.0 cached.
+      String opaqueType =
+          "public.spanmultirange /* %s */"
+              .formatted(cluster.runQuery(0, "SELECT md5(' -, public.spanmultirange')"));
+      var definition =
+          new ViewDefinition(
+              "both_spans",
+              "SELECT COALESCE(c.s, '{}'::public.spanmultirange) AS a, COALESCE(e.s, '{[1,2.5)}'::public.spanmultirange) AS b,"
+                  + " (1)::bigint AS n FROM crm.spans c, sales.spans e",
+              Stream.of("crm", "sales")
+                  .map(source ->
+                      new ViewDefinition.Input(
+                          new TableName(source, "spans"), List.of("s"), Map.of("s", opaqueType)))
+                  .toList(),
+              null,
+              Map.of(),
+              null,
+              Map.of(),
+              List.of());
+      long secondId = ViewTransaction.createId();
+      cluster
+          .getCluster(0)
+          .getViewStore()
+          .commitTransaction(
+              new ViewTransaction(
+                  secondId,
+                  Map.of(definition.name(), SavedView.ABSENT_VERSION),
+                  List.of(),
+                  List.of(new SavedView(definition, "root", secondId, List.of()))));
+
+      TestPostgres.waitUntil(() -> !cluster.runQuery(0, "TABLE both_spans").startsWith("42P01"));
+      assertThat(cluster.runQuery(0, "TABLE both_spans")).isEqualTo("{[1,3)}|{[1,3)}|1");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the search for each cast's multirange covers only five casts",
+      withExceptions = AssertionError.class)
+  void viewOfEarlierReleaseKeepsManyConstantsOfBothDefinitionsOfAMultirange() {
+    try (TestCluster cluster = TestCluster.startUnshared(1)) {
+      createSpanTables(cluster);
+      String deparsedSql =
+          "SELECT COALESCE(e.s%1$s) AS a, COALESCE(c.s%1$s) AS b FROM sales.spans e, crm.spans c"
+              .formatted(", '{}'::public.spanmultirange".repeat(3));
+      long id = ViewTransaction.createId();
+      var view = new SavedView("all_spans", "root", deparsedSql, id, List.of());
+      cluster
+          .getCluster(0)
+          .getViewStore()
+          .commitTransaction(
+              new ViewTransaction(
+                  id, Map.of(view.name(), SavedView.ABSENT_VERSION), List.of(), List.of(view)));
+
+      TestPostgres.waitUntil(() -> !cluster.runQuery(0, "TABLE all_spans").startsWith("42P01"));
+      assertThat(cluster.runQuery(0, "TABLE all_spans")).isEqualTo("{[1,3)}|{[1,3)}");
+    }
+  }
+
+  private static void createSpanTables(TestCluster cluster) {
+    String schemaSql =
+        """
+        CREATE TYPE spanrange AS RANGE (subtype = %s);
+        CREATE TABLE spans AS SELECT '{[1,3)}'::spanmultirange AS s
+        """;
+    cluster.getSource().executeScript("crm", schemaSql.formatted("integer"));
+    TestPostgres.waitUntil(() -> cluster.runQuery(0, "TABLE crm.spans").equals("{[1,3)}"));
+    cluster.getSource().executeScript("sales", schemaSql.formatted("numeric"));
+    TestPostgres.waitUntil(() -> cluster.runQuery(0, "TABLE sales.spans").equals("{[1,3)}"));
   }
 
   @Test

@@ -112,17 +112,28 @@ final class StreamedQuery implements RunningQuery {
         }
         AnalyzedQuery previous = attempt.getAnalyzedQuery();
         attempt.restartExecution(failure);
-        if (!attempt.getColumns().equals(previous.columns())
-            && !(allowsRestoredRowTypes
-                && differsOnlyInRestoredRowTypes(previous, attempt.getAnalyzedQuery()))) {
-          throw new QueryException(
-              QueryError.of(
-                      SqlState.SERIALIZATION_FAILURE,
-                      "a schema change at a source changed the columns of the result; run the query again")
-                  .withKind(QueryError.Kind.SCHEMA_CHANGED));
+        if (!attempt.getColumns().equals(previous.columns())) {
+          checkChangedColumns(previous);
         }
         rows = attempt.openResult();
       }
+    }
+  }
+
+  /** Throws SQLSTATE 40001 unless the new result fits the columns of {@code previous}. */
+  private void checkChangedColumns(AnalyzedQuery previous) {
+    if (!differsOnlyInRestoredRowTypes(previous, attempt.getAnalyzedQuery())) {
+      throw new QueryException(
+          QueryError.of(
+                  SqlState.SERIALIZATION_FAILURE,
+                  "a schema change at a source changed the columns of the result; run the query again")
+              .withKind(QueryError.Kind.SCHEMA_CHANGED));
+    }
+    if (!allowsRestoredRowTypes) {
+      // After SCHEMA_CHANGED, the session would repeat the statement with the edited entry.
+      throw new QueryException(
+          SqlState.SERIALIZATION_FAILURE,
+          "a change of a tables entry changed the row type of a result column; run the query again");
     }
   }
 
