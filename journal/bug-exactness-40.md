@@ -20,4 +20,4 @@ Three more runs of the seed's first 40 queries on new nodes had no timeout.
 A reading of the coordinator's and the worker's switch, retry and cancellation paths found no lost wake-up. Seeds 9100 to 9110 had no timeout. Seed 9111
 (`--layout single_node --queries 700 --variant forced_switches`, at low priority on saturated cores) had three. They were slow plans, not stalls: see bug-exactness-seed-9111.md.
 
-**Test.** None, since the stall on small tables has not been reproduced.
+**Test.** `ForcedSwitchStallTest` runs the query on 8 connections of a new node, as an `@IntermittentFailure`. It has not stalled so far.

@@ -2,7 +2,7 @@
 
 **Found by** independent tests of the fix of [exactness-60](bug-exactness-60.md).
 
-**How it showed.** A lookup of three keys in `array_agg` over `unnest` read 1,000,000 rows. Also reported as exactness-82.
+**How it showed.** A lookup of three keys in `array_agg` over `unnest` read 1,000,000 rows. Also reported as [exactness-82](bug-exactness-82.md).
 
 **Cause.** `SortKeyPropagator` numbered the unordered outer rows, and no join key or limit moves below a window.
 

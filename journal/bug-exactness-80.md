@@ -10,4 +10,6 @@
 
 **Test.** `CasesTest` with `cases/subquery-order.sql`.
 
-**Cost.** An aggregate over a union of sorted and unsorted inputs loses the order again; see the expected failure of [exactness-72](bug-exactness-72.md). With `disabled_rewrites = 'all'`, the first query still permutes the elements if it has GROUP BY. That was not traced.
+**Cost.** An aggregate over a union of sorted and unsorted inputs loses the order again; see the expected failure of [exactness-72](bug-exactness-72.md).
+
+**With GROUP BY,** the first query still permuted the elements if a node evaluated it: with `disabled_rewrites = 'all'`, and by default over a partitioned table. Without sort keys, the order depends on how PostgreSQL groups, and a sort by the group key is unstable. A set-returning select list over one row now gets row numbers, like a function in `FROM`, so its aggregate sorts. That case of `subquery-order.sql` failed without them.

@@ -112,6 +112,6 @@ The target was again no difference in 20,000 executions. **It was missed by one 
 | 9105 | special_values | same | regional | 400 | 377 | 1,885 | 0 |
 
 The error was 21000, with `crosswind.disabled_rewrites = 'all'`, for `SELECT (SELECT ...) AS c FROM t15 ORDER BY key_int8 DESC, c LIMIT 2`. The reference has an index on `key_int8`, and
-probably sorted incrementally, which evaluates the subquery only for the first rows. Its plan was not inspected.
+sorts incrementally, which evaluates the subquery only for the first rows: see bug-exactness-seed-9100.md.
 
 Seeds 9106 to 9111 (general, single_node, 700 queries each, `--variant forced_switches`) added 4,153 executions with no other rows, and three timeouts: see bug-exactness-seed-9111.md.

@@ -54,6 +54,28 @@ record Constraints(Catalog catalog) {
     };
   }
 
+  /**
+   * Returns the columns of the primary key if {@code relation} only filters and projects one table,
+   * and otherwise an empty list. A plan may not assume that they are unique.
+   */
+  List<Variable> findPrimaryKey(Relation relation) {
+    List<Variable> key =
+        switch (relation) {
+          case Scan scan -> {
+            List<String> names = getTable(scan).findCommonKey();
+            yield scan.columnNames().containsAll(names)
+                ? names.stream()
+                    .map(name -> scan.columns().get(scan.columnNames().indexOf(name)))
+                    .toList()
+                : List.of();
+          }
+          case Filter filter -> findPrimaryKey(filter.input());
+          case Project project when !project.returnsSets() -> findPrimaryKey(project.input());
+          default -> List.of();
+        };
+    return relation.columns().containsAll(key) ? key : List.of();
+  }
+
   /** Returns columns that are never NULL. */
   Set<Variable> listNonNullColumns(Relation relation) {
     Set<Variable> columns = new HashSet<>();

@@ -80,6 +80,9 @@ public final class Normalizer {
       applyRule(each -> Relations.rewrite(each, LateConditions::addBarrier));
       applyRule(each -> Relations.rewrite(each, LateConditions::preserveJoinOrder));
     }
+    if (!isEnabled(FALLIBLE_PUSHDOWN)) {
+      applyRule(each -> Relations.rewrite(each, LateConditions::limitByKeyPrefix));
+    }
     if (isFlattening && hasOperator(Normalizer::isNested)) {
       applyRule(new ColumnPruner()::pruneColumns);
       applyRule(

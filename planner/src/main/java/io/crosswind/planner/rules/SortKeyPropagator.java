@@ -158,7 +158,11 @@ final class SortKeyPropagator {
     if (!acceptsKeys(operator)) {
       return operator;
     }
-    SortedRows input = deriveKeys(Relations.listInputs(operator).getFirst());
+    List<Variable> commonKeys =
+        operator instanceof Aggregate aggregate && aggregate.groupingSets().isEmpty()
+            ? aggregate.keys()
+            : List.of();
+    SortedRows input = deriveKeys(Relations.listInputs(operator).getFirst(), commonKeys);
     if (input.keys().isEmpty() || !needsKeys.test(operator, input)) {
       return operator;
     }
@@ -228,6 +232,11 @@ final class SortKeyPropagator {
   }
 
   private SortedRows deriveKeys(Relation relation) {
+    return deriveKeys(relation, List.of());
+  }
+
+  /** The sort keys of the result are valid only among rows with equal {@code groupKeys}. */
+  private SortedRows deriveKeys(Relation relation, List<Variable> groupKeys) {
     SortedRows rows =
         switch (relation) {
           case Sort sort -> new SortedRows(sort, sort.order(), false);
@@ -236,11 +245,13 @@ final class SortKeyPropagator {
           case Limit limit when !limit.order().isEmpty() ->
               new SortedRows(limit, limit.order(), false);
           case Window window when window.partitionKeys().isEmpty() -> deriveWindowKeys(window);
-          case Project project when !project.returnsSets() -> inheritKeys(project);
-          case Filter _, Limit _, With _ -> inheritKeys(relation);
+          case Project project when !project.returnsSets() -> inheritKeys(project, groupKeys);
+          case Project project when hasAtMostOneRow(project.input()) -> numberRows(project);
+          case Filter _, With _ -> inheritKeys(relation, groupKeys);
+          case Limit _ -> inheritKeys(relation, List.of());
           case TableFunction _ -> numberRows(relation);
           case Values values when values.rows().size() > 1 -> numberRows(values);
-          case Join join when Relations.isDependent(join) -> deriveJoinKeys(join);
+          case Join join when Relations.isDependent(join) -> deriveJoinKeys(join, groupKeys);
           case SetOperation union when union.operator() == SetOperator.UNION_ALL ->
               deriveUnionKeys(union);
           case CommonTableScan scan -> {
@@ -266,9 +277,9 @@ final class SortKeyPropagator {
         Relations.project(rows.relation(), columns), rows.keys(), rows.mayLoseOrder());
   }
 
-  private SortedRows inheritKeys(Relation operator) {
+  private SortedRows inheritKeys(Relation operator, List<Variable> groupKeys) {
     List<Relation> inputs = new ArrayList<>(Relations.listInputs(operator));
-    SortedRows input = deriveKeys(inputs.getLast());
+    SortedRows input = deriveKeys(inputs.getLast(), groupKeys);
     boolean mayJoin =
         Relations.hasSubquery(operator) && !SubqueryUnnester.isOrdered(inputs.getLast());
     inputs.set(inputs.size() - 1, input.relation());
@@ -288,7 +299,7 @@ final class SortKeyPropagator {
   /** Prefers a {@code row_number} call to the input's keys, because it also orders their ties. */
   private SortedRows deriveWindowKeys(Window window) {
     SortedRows rows =
-        window.order().isEmpty() ? inheritKeys(window) : SortedRows.ofUnordered(window);
+        window.order().isEmpty() ? inheritKeys(window, List.of()) : SortedRows.ofUnordered(window);
     List<SortKey> numbers =
         window.calls().stream()
             .filter(call -> call.routine().name().equals("row_number"))
@@ -300,10 +311,14 @@ final class SortKeyPropagator {
   }
 
   private SortedRows numberRows(Relation relation) {
+    return numberRows(relation, List.of());
+  }
+
+  private SortedRows numberRows(Relation relation, List<Variable> partitionKeys) {
     Variable number = allocator.createVariable(Types.BIGINT);
     var call = new WindowCall(number, Routine.ofFunction("row_number"), List.of(), null);
     return new SortedRows(
-        new Window(relation, List.of(), List.of(), WindowFrame.DEFAULT, List.of(call)),
+        new Window(relation, partitionKeys, List.of(), WindowFrame.DEFAULT, List.of(call)),
         List.of(new SortKey(number, false, false)),
         false);
   }
@@ -323,8 +338,8 @@ final class SortKeyPropagator {
   }
 
   /** Returns the order of a nested loop. A row number separates tied outer rows. */
-  private SortedRows deriveJoinKeys(Join join) {
-    SortedRows left = deriveKeys(join.left());
+  private SortedRows deriveJoinKeys(Join join, List<Variable> groupKeys) {
+    SortedRows left = deriveKeys(join.left(), groupKeys);
     if (join.kind() == JoinKind.SEMI
         || join.kind() == JoinKind.ANTI
         || hasAtMostOneRow(join.right())) {
@@ -340,7 +355,11 @@ final class SortKeyPropagator {
     if (right.keys().isEmpty() || (left.keys().isEmpty() && !mayRemoveSort(join.right()))) {
       return SortedRows.ofUnordered(join);
     }
-    SortedRows numbered = numberRows(left.relation());
+    // Join keys pass a window on its partition keys. Its sort would reorder the outer rows of a
+    // group, so only a primary key is used.
+    List<Variable> primaryKey = constraints.findPrimaryKey(left.relation());
+    SortedRows numbered =
+        numberRows(left.relation(), groupKeys.containsAll(primaryKey) ? primaryKey : List.of());
     return new SortedRows(
         new Join(join.kind(), numbered.relation(), right.relation(), join.condition()),
         concatenateKeys(concatenateKeys(left.keys(), numbered.keys()), right.keys()),

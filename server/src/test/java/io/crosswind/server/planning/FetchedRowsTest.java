@@ -99,6 +99,16 @@ class FetchedRowsTest {
         Map.of("max_rows", "400000", "rewrite", "partial_aggregation"));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "no join key moves below the row numbers of the outer table",
+      withExceptions = AssertionError.class)
+  void passesJoinKeysBelowASortedLateralSubqueryWithoutAPrimaryKey() {
+    fetchesBoundedRows(
+        "SELECT v.* FROM users u JOIN (SELECT b.user_id, array_agg(s.id) FROM bills b, LATERAL (SELECT id FROM sales WHERE user_id = b.user_id ORDER BY price) s GROUP BY 1) v ON v.user_id = u.id WHERE u.team = 7",
+        Map.of("max_rows", "10000"));
+  }
+
   private static double estimateFetchedRows(String sql, Set<String> disabledRewrites) {
     return PlanFixtures.createPlanSpace(
             database, CATALOG, SessionSettings.createDefault("UTC"), sql, disabledRewrites)

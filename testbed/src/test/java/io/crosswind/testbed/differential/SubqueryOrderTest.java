@@ -90,6 +90,13 @@ class SubqueryOrderTest {
             + " UNION ALL SELECT 0 FROM sorted_scans) q");
   }
 
+  @Test
+  @ExpectedToFail(value = "no sort keys are added", withExceptions = AssertionError.class)
+  void keepsTheOrderOfAFunctionForALimitAboveASubqueryFilter() {
+    compareOrderedRows(
+        "SELECT id, (SELECT n FROM unnest(ARRAY[id * 17, id, id * 5]) n WHERE (SELECT count(*) FROM sorted_scans s WHERE s.id = n) > 0 LIMIT 1) FROM sorted_accounts ORDER BY id");
+  }
+
   private void compareOrderedRows(String sql) {
     assertThat(runPsql(fleet.getNodes().getFirst().getSqlUrl(), sql))
         .isEqualTo(runPsql(fleet.getReference().getAdminUrl(), sql));

@@ -71,3 +71,14 @@ SELECT (SELECT o.id FROM orders o WHERE o.id = p.id AND (p.id > 0 OR o.id = (SEL
 SET statement_timeout = '20s';
 SELECT CASE WHEN id > 5 THEN (SELECT max(o.id) FROM other o WHERE o.id < p.id + (SELECT count(*) FROM attributes x JOIN attributes y ON x.id < y.id)) END FROM people p;
 SELECT CASE WHEN id > 5 THEN (SELECT max(o.id) FROM other o WHERE o.id = p.id + (SELECT count(*) FROM attributes x JOIN attributes y ON x.id < y.id)) END FROM people p;
+
+-- at a
+CREATE TABLE ranked_items AS SELECT id, id / 3 AS priority FROM generate_series(1, 3000) id;
+CREATE INDEX ON ranked_items (priority);
+
+-- at b
+CREATE TABLE item_labels AS SELECT greatest(id, 1) AS item_id, -id AS label FROM generate_series(0, 3000) id;
+
+-- A later sort key does not fail on a row that the earlier keys put beyond the LIMIT.
+SELECT id, (SELECT label FROM item_labels WHERE item_id = id) FROM ranked_items ORDER BY priority DESC, 2 LIMIT 2;
+SELECT id, priority AS p FROM ranked_items ORDER BY p DESC, 1e9 / (id - 1) OFFSET 2 LIMIT 3;

@@ -70,3 +70,17 @@ SELECT generate_series(1, 20) UNION ALL (SELECT id FROM generate_series(1, 50) i
 -- A LIMIT does not read its whole input.
 SET statement_timeout = '20s';
 SELECT count(*) FROM (SELECT generate_series(1, 10000000000) UNION ALL VALUES (1), (2) LIMIT 5) q;
+
+-- A sort for GROUP BY keeps the elements of a set-returning select list in order.
+-- many plans
+SELECT id, array_agg(n) FROM (SELECT id FROM sorted_accounts ORDER BY id DESC LIMIT 10) a, LATERAL (SELECT unnest(ARRAY[id + 2, id, id + 6]) n) r GROUP BY id;
+SELECT id, string_agg(n, ',') FROM (SELECT id, score FROM sorted_scans ORDER BY id DESC LIMIT 10) s LEFT JOIN LATERAL (SELECT string_to_table(score || ' c a b', ' ') n) r ON n <> 'a' GROUP BY id;
+
+-- at a
+CREATE TABLE keyed_accounts (id int PRIMARY KEY, team int);
+INSERT INTO keyed_accounts SELECT i, i % 3 FROM generate_series(1, 21) i;
+
+-- A join on the group key keeps the order of a LATERAL subquery.
+-- many plans
+SELECT v.* FROM sorted_scans k JOIN (SELECT a.id, array_agg(q.id) FROM keyed_accounts a, LATERAL (SELECT s.id FROM sorted_scans s WHERE s.account_id = a.id ORDER BY s.score DESC) q GROUP BY 1) v ON v.id = k.account_id WHERE k.score < 4;
+SELECT a.id, team, array_agg(q.id * 10 + n) FROM keyed_accounts a LEFT JOIN LATERAL (SELECT s.id FROM sorted_scans s WHERE s.account_id = a.id ORDER BY s.score DESC) q ON true, generate_series(0, team) n WHERE a.id > 3 GROUP BY 1, 2;
