@@ -8,8 +8,10 @@
 
 **Fix.** A call fails 1 s after its request's `Transmission` is lost, with the transient `08006` that a timeout also gives, so callers learn nothing new about whether it ran. A request is never resent. A response whose transmission is lost, such as a result page, is resent once after 1 s. The same export now takes 10.5 s with a cut and 6.3 s with a reset.
 
-**Tests.** `TcpExchangeTest.failsACallWhoseRequestIsLostBeforeItsTimeout` and `resendsALostResponseWithoutRunningTheHandlerAgain`.
+A relay that loses a request or a response on the second link sends the caller the same failure after 1 s. It is an ordinary failed response, so the protocol is unchanged.
 
-**Cost.** Any closed connection marks all of its link's unacknowledged messages as lost. A large request that would still have arrived can therefore fail, and a large response can be sent twice.
+**Tests.** In `TcpExchangeTest`: `failsACallWhoseRequestIsLostBeforeItsTimeout`, `resendsALostResponseWithoutRunningTheHandlerAgain`, `failsACallWhoseRequestIsLostBeyondARelay` and `failsACallWhoseResponseIsLostBeyondARelay`.
 
-**Open.** Requests and responses of up to 64 KiB are not acknowledged, and the sender does not learn of a loss beyond a relay. Those calls still wait for their timeout, including a chunk whose confirmation alone is lost. `endsACallWhoseSmallResponseIsLostBeforeItsTimeout` shows the first case.
+**Cost.** A closed connection marks its unacknowledged messages as lost (bug-history-120.md). A large request that has arrived can therefore fail, and a large response can be sent twice.
+
+**Open.** Requests and responses of up to 64 KiB are not acknowledged, and a relay that stops reports no loss. Those calls still wait for their timeout, including a chunk whose confirmation alone is lost. `endsACallWhoseSmallResponseIsLostBeforeItsTimeout` and `endsACallWhoseRelayStopsBeforeItsTimeout` show both.

@@ -187,7 +187,7 @@ final class Link {
     lanes[index] = lane;
     if (previous != null) {
       previous.close();
-      meter.clearPendingAcks();
+      meter.clearPendingAcks(index);
     }
     if (index == Lane.CONTROL) {
       LOGGER.info(
@@ -209,7 +209,7 @@ final class Link {
       return;
     }
     lanes[index] = null;
-    meter.clearPendingAcks();
+    meter.clearPendingAcks(index);
     if (index == Lane.CONTROL) {
       LOGGER.info("disconnected from node {}", peer.id());
       hasPeerClosed = true;
@@ -224,7 +224,7 @@ final class Link {
     isRecentlyHeard = false;
     openLanes.forEach(Lane::close);
     bulkQueue.clear();
-    meter.clearPendingAcks();
+    meter.clearPendingAcks(Lane.CONTROL);
   }
 
   void restartRateSearch() {
@@ -373,6 +373,7 @@ final class Link {
         if (fragment == null) {
           return;
         }
+        meter.recordLane(fragment.ackId(), Lane.FIRST_BULK + nextStripeIndex);
         lane.writeFrame(fragment);
         blockedLaneCount = 0;
       } else {
@@ -469,6 +470,7 @@ final class Link {
   private void sendWhole(
       int laneIndex, int copyLaneIndex, boolean shouldCopy, long ackId, byte[] bytes) {
     Frame frame = new Frame.Whole(shouldCopy ? ++lastCopyId : 0, ackId, bytes);
+    meter.recordLane(ackId, laneIndex);
     writeFrame(laneIndex, frame);
     if (shouldCopy) {
       writeFrame(copyLaneIndex, frame);

@@ -1,5 +1,6 @@
 package io.crosswind.server.exchange;
 
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -9,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 final class LinkMeter {
   private static final long LOSS_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(120);
 
-  private record PendingAck(long byteCount, long sendNanos, Transmission transmission) {}
+  /** {@code laneIndexes} has each lane that was given a part of the envelope. */
+  private record PendingAck(
+      long byteCount, long sendNanos, Transmission transmission, BitSet laneIndexes) {}
 
   private final String node;
   private final Map<Long, PendingAck> pendingAcks = new LinkedHashMap<>();
@@ -35,9 +38,17 @@ final class LinkMeter {
     if (pendingAcks.isEmpty()) {
       progressNanos = nowNanos;
     }
-    pendingAcks.put(++lastAckId, new PendingAck(byteCount, nowNanos, transmission));
+    pendingAcks.put(
+        ++lastAckId, new PendingAck(byteCount, nowNanos, transmission, new BitSet(Lane.COUNT)));
     unackedByteCount += byteCount;
     return lastAckId;
+  }
+
+  void recordLane(long ackId, int laneIndex) {
+    PendingAck pending = pendingAcks.get(ackId);
+    if (pending != null) {
+      pending.laneIndexes().set(laneIndex);
+    }
   }
 
   void recordAck(long ackId, LinkObserver observer) {
@@ -51,10 +62,14 @@ final class LinkMeter {
     }
   }
 
-  /** Gives up the envelopes that are in TCP, because a connection that carried some has closed. */
-  void clearPendingAcks() {
+  /**
+   * Marks the envelopes of the closed lane {@code laneIndex} as lost. The control lane carries the
+   * acknowledgements of all envelopes.
+   */
+  void clearPendingAcks(int laneIndex) {
     for (PendingAck pending : pendingAcks.values()) {
-      if (pending.transmission().getState() == Transmission.State.SENDING) {
+      if (pending.transmission().getState() == Transmission.State.SENDING
+          && (laneIndex == Lane.CONTROL || pending.laneIndexes().get(laneIndex))) {
         pending.transmission().markLost();
       }
     }

@@ -61,7 +61,7 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   private volatile Router router = (_, _) -> null;
 
   public TcpExchange(ClusterConfig config, String nodeId) {
-    transport = new Transport(config, nodeId, this::receiveEnvelope);
+    transport = new Transport(config, nodeId, this::receiveEnvelope, this::createRelayTransmission);
     transport.addReachabilityListener(this::failUnreachableCalls);
   }
 
@@ -303,6 +303,24 @@ public final class TcpExchange implements Exchange, AutoCloseable {
       var _ =
           Timeouts.scheduleTask(
               Transport.ROUTE_TIMEOUT, () -> Thread.startVirtualThread(lossHandler));
+    });
+  }
+
+  /**
+   * The sender tracks only the first link, so a relay that loses a request or a response sends the
+   * caller a failure. The caller ignores it if the response has arrived.
+   */
+  private Transmission createRelayTransmission(Envelope.Route route, long callId) {
+    if (callId == 0) {
+      return new Transmission();
+    }
+    return createCallTransmission(() -> {
+      QueryError error =
+          createNodeError(
+              transport.getLocalNode(), "could not relay a message to node " + route.target());
+      sendResponse(
+          callId > 0 ? route.origin() : route.target(),
+          Envelope.wrapMessage(new CallFailure(error), -Math.abs(callId), Priority.CONTROL));
     });
   }
 

@@ -22,6 +22,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,7 @@ final class Transport implements AutoCloseable {
           1, new DefaultThreadFactory("exchange", true), EpollIoHandler.newFactory());
   private final Connector connector;
   private final BiConsumer<String, Envelope> receiver;
+  private final BiFunction<Envelope.Route, Long, Transmission> relayTransmissionFactory;
   private final Map<String, Link> links = new ConcurrentHashMap<>();
   private final List<Runnable> reachabilityListeners = new CopyOnWriteArrayList<>();
   private final RateLimiter rejectionLogLimiter = RateLimiter.create(0.2);
@@ -59,9 +61,17 @@ final class Transport implements AutoCloseable {
   private volatile boolean isSuspended;
   private volatile LinkObserver observer = new LinkObserver() {};
 
-  /** {@code receiver} gets the origin and each envelope for this node, on the event loop. */
-  Transport(ClusterConfig config, String nodeId, BiConsumer<String, Envelope> receiver) {
+  /**
+   * @param receiver gets the origin and each envelope for this node, on the event loop
+   * @param relayTransmissionFactory gets the route and call ID of each envelope for another node
+   */
+  Transport(
+      ClusterConfig config,
+      String nodeId,
+      BiConsumer<String, Envelope> receiver,
+      BiFunction<Envelope.Route, Long, Transmission> relayTransmissionFactory) {
     this.receiver = receiver;
+    this.relayTransmissionFactory = relayTransmissionFactory;
     localNode = config.getNode(nodeId);
     reachableNodes = Set.of(nodeId);
     connector =
@@ -224,7 +234,8 @@ final class Transport implements AutoCloseable {
     if (route == null || route.target().equals(localNode.id())) {
       runLogged(() -> receiver.accept(route == null ? sender : route.origin(), envelope));
     } else {
-      sendDirect(route.target(), envelope, new Transmission());
+      sendDirect(
+          route.target(), envelope, relayTransmissionFactory.apply(route, envelope.callId()));
     }
   }
 

@@ -5,7 +5,10 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
@@ -18,6 +21,8 @@ final class LaneProxy implements AutoCloseable {
   private final Callable<Socket> targetConnector;
   private final IntFunction<Duration> segmentDelays;
   private volatile Predicate<byte[]> resetCondition = _ -> false;
+  private volatile boolean hasReset;
+  private final Map<Socket, Long> clientByteCounts = new ConcurrentHashMap<>();
 
   LaneProxy(int port, Callable<Socket> targetConnector, IntFunction<Duration> segmentDelays)
       throws IOException {
@@ -34,6 +39,15 @@ final class LaneProxy implements AutoCloseable {
   /** A segment that matches {@code condition} is dropped, and its connection is closed. */
   void setResetCondition(Predicate<byte[]> condition) {
     resetCondition = condition;
+  }
+
+  /** Closes the connection on which the client has sent the fewest bytes. */
+  void closeIdleConnection() throws IOException {
+    Collections.min(clientByteCounts.entrySet(), Map.Entry.comparingByValue()).getKey().close();
+  }
+
+  boolean hasReset() {
+    return hasReset;
   }
 
   @Override
@@ -55,7 +69,10 @@ final class LaneProxy implements AutoCloseable {
     try (source) {
       Socket target = targetConnector.call();
       var _ = executor.submit(() -> forwardBytes(target, source, index));
+      clientByteCounts.put(source, 0L);
       return forwardBytes(source, target, index);
+    } finally {
+      clientByteCounts.remove(source);
     }
   }
 
@@ -65,7 +82,10 @@ final class LaneProxy implements AutoCloseable {
         target) {
       byte[] segment = new byte[1_400];
       for (int count; (count = source.getInputStream().read(segment)) >= 0; ) {
+        long segmentByteCount = count;
+        clientByteCounts.computeIfPresent(source, (_, byteCount) -> byteCount + segmentByteCount);
         if (resetCondition.test(segment)) {
+          hasReset = true;
           return false;
         }
         Thread.sleep(segmentDelays.apply(index));

@@ -1,5 +1,6 @@
 package io.crosswind.server.exchange;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -270,6 +271,100 @@ class TcpExchangeTest {
     }
 
     assertThat(response.exceptionally(_ -> false)).succeedsWithin(Duration.ofSeconds(3));
+  }
+
+  @Test
+  void callSurvivesTheCloseOfAConnectionThatCarriesNoPartOfIt() throws Exception {
+    ClusterConfig config = TestConfigs.createConfig(directory, 3, "sources: []");
+    try (LaneProxy proxy = startResettingProxy(config.getNode("n2"))) {
+      byte[] payload = createLargePayload();
+      String payloadHex = HexFormat.of().formatHex(payload);
+      var isHeld = new AtomicBoolean();
+      var shouldReset = new CompletableFuture<Boolean>();
+      proxy.setResetCondition(segment -> {
+        boolean isPayload = payloadHex.contains(HexFormat.of().formatHex(segment, 0, 16));
+        isHeld.compareAndSet(false, isPayload);
+        return isPayload && shouldReset.join();
+      });
+      CompletableFuture<String> response =
+          startProxiedCaller(config, proxy)
+              .call("n2", new Request.Echo(payload), String.class, TIMEOUT);
+      await().atMost(TIMEOUT).during(Duration.ofMillis(500)).untilTrue(isHeld);
+
+      proxy.closeIdleConnection();
+      Thread.sleep(Transport.ROUTE_TIMEOUT.plusMillis(500));
+      shouldReset.complete(false);
+
+      assertThat(response).succeedsWithin(TIMEOUT).isEqualTo("n0 sent 131072 bytes");
+    }
+  }
+
+  @Test
+  void failsACallWhoseRequestIsLostBeyondARelay() throws IOException {
+    checkRelayLossFailsCall(createLargePayload(), new byte[0], "n1", "n2");
+  }
+
+  @Test
+  void failsACallWhoseResponseIsLostBeyondARelay() throws IOException {
+    checkRelayLossFailsCall(new byte[0], createLargePayload(), "n2", "n1");
+  }
+
+  /** Routes the call through n0, whose link to n2 loses the large payload. */
+  private void checkRelayLossFailsCall(
+      byte[] requestBytes, byte[] responseBytes, String callerNode, String calleeNode)
+      throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 3, "sources: []");
+    try (LaneProxy proxy = startResettingProxy(config.getNode("n2"))) {
+      Map<String, TcpExchange> endpoints = startRelayedEndpoints(config, proxy);
+      requireNonNull(endpoints.get(calleeNode))
+          .registerCallHandler(Numbered.class, (_, _) -> new Numbered(0, responseBytes));
+
+      assertThat(
+              requireNonNull(endpoints.get(callerNode))
+                  .call(
+                      calleeNode,
+                      new Numbered(0, requestBytes),
+                      Numbered.class,
+                      Duration.ofHours(1)))
+          .failsWithin(TIMEOUT)
+          .withThrowableOfType(ExecutionException.class)
+          .withMessageContaining("node n0 could not relay a message to node n2");
+    }
+  }
+
+  @Test
+  @IntermittentFailure("a relay acknowledges a message before it has forwarded it")
+  void endsACallWhoseRelayStopsBeforeItsTimeout() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 3, "sources: []");
+    try (LaneProxy proxy = startResettingProxy(config.getNode("n2"))) {
+      TcpExchange caller = requireNonNull(startRelayedEndpoints(config, proxy).get("n1"));
+      CompletableFuture<String> response =
+          caller.call(
+              "n2", new Request.Echo(createLargePayload()), String.class, Duration.ofHours(1));
+      await().atMost(TIMEOUT).until(() -> response.isDone() || proxy.hasReset());
+
+      exchanges.getFirst().close();
+
+      assertThat(response.exceptionally(_ -> "")).succeedsWithin(Duration.ofSeconds(3));
+    }
+  }
+
+  /** Returns n1 and n2, which prefer n0 as their relay. n0 connects to n2 through {@code proxy}. */
+  private Map<String, TcpExchange> startRelayedEndpoints(ClusterConfig config, LaneProxy proxy) {
+    startProxiedCaller(config, proxy);
+    TcpExchange proxied = exchanges.getLast();
+    TcpExchange direct = startExchange(config, "n1");
+    List.of(direct, proxied)
+        .forEach(exchange ->
+            exchange.setRouter((node, _) -> {
+              await()
+                  .pollDelay(Duration.ZERO)
+                  .atMost(TIMEOUT)
+                  .until(() -> !exchange.isRouteSilent(node, "n0"));
+              return "n0";
+            }));
+    await().atMost(TIMEOUT).until(() -> direct.isReachable("n2") && proxied.isReachable("n1"));
+    return Map.of("n1", direct, "n2", proxied);
   }
 
   /** Closes the first connection that carries the bytes of {@link #createLargePayload}. */
