@@ -22,7 +22,7 @@ final class ElectionTimer {
   private static final int CAMPAIGN_TURN_COUNT = 3;
 
   private final LongSupplier nanoClock;
-  private boolean hasLeader;
+  private boolean isResetDue;
   private int remainingAttemptCount;
   private long expectedTerm;
   private long firstDueNanos;
@@ -32,7 +32,12 @@ final class ElectionTimer {
   }
 
   void recordLeader(long term) {
-    hasLeader = true;
+    resetAttempts(term);
+  }
+
+  /** Allows {@code MAX_ATTEMPT_COUNT} attempts, timed from the next {@link #tryStartAttempt}. */
+  void resetAttempts(long term) {
+    isResetDue = true;
     expectedTerm = term;
   }
 
@@ -46,8 +51,8 @@ final class ElectionTimer {
     long nowNanos = nanoClock.getAsLong();
     long turnNanos =
         Math.min(MAX_TURN_NANOS, MIN_TURN_NANOS + TimeUnit.MILLISECONDS.toNanos(rttMillis) * 3 / 2);
-    if (hasLeader) {
-      hasLeader = false;
+    if (isResetDue) {
+      isResetDue = false;
       remainingAttemptCount = MAX_ATTEMPT_COUNT;
       firstDueNanos = nowNanos;
     }

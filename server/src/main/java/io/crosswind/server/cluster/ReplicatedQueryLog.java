@@ -55,7 +55,9 @@ final class ReplicatedQueryLog implements QueryLog {
   /** SQL text at its limit of characters takes up to 4 MiB in UTF-8. */
   private static final int MAX_COMMAND_BYTE_COUNT = 5 << 20;
 
-  private static final int MAX_PART_BYTE_COUNT = 96 << 10;
+  /** With its headers, below the 64 KiB at which a message queues behind result transfers. */
+  private static final int MAX_PART_BYTE_COUNT = 60 << 10;
+
   private static final int MAX_OVERDUE_COMMAND_COUNT = 8;
   private static final Duration CACHE_RETENTION = Duration.ofMinutes(1);
   private static final int MAX_CACHED_CHARACTER_COUNT = 8 << 20;

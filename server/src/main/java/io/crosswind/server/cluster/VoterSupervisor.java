@@ -32,6 +32,7 @@ final class VoterSupervisor {
   private final ElectionTimer electionTimer = new ElectionTimer(System::nanoTime);
   private long nextStartNanos = System.nanoTime();
 
+  private List<String> previousCandidates = List.of();
   private long committedIndex;
   private long progressNanos;
   private @Nullable Long mismatchStartNanos;
@@ -243,6 +244,12 @@ final class VoterSupervisor {
       return;
     }
     List<String> candidates = listLeaderlessVoters(state.voters());
+    if (!previousCandidates.containsAll(candidates)
+        && haveLogId(candidates, state.lastPosition().logId())) {
+      // A restarted process has known no leader, and an earlier outage may have used every attempt.
+      electionTimer.resetAttempts(state.term());
+    }
+    previousCandidates = candidates;
     int rank = candidates.indexOf(membership.getLocalNode());
     if (rank >= 0
         && candidates.size() > state.voters().size() / 2
@@ -255,6 +262,18 @@ final class VoterSupervisor {
       LOGGER.info("campaigning for the leadership of the query log after term {}", state.term());
       voter.startElection(state.term());
     }
+  }
+
+  /** Returns false for a new or upgrading log, whose first election needs Ratis's pre-vote. */
+  private boolean haveLogId(List<String> candidates, long logId) {
+    return logId != 0
+        && candidates.stream()
+            .flatMap(node ->
+                membership
+                    .findStatus(node)
+                    .map(status -> status.role().leaderlessLastPosition())
+                    .stream())
+            .allMatch(position -> position.logId() == logId);
   }
 
   /** Returns the running voters that know no leader, those with the longest logs first. */

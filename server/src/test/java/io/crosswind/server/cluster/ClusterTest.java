@@ -7,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.AppenderBase;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryException;
@@ -16,6 +20,7 @@ import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.TestConfigs;
+import io.crosswind.server.exchange.LinkObserver;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryState;
 import java.io.IOException;
@@ -40,6 +45,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.slf4j.LoggerFactory;
 
 class ClusterTest {
   private static final String SOURCES =
@@ -99,6 +105,43 @@ class ClusterTest {
       assertThat(cluster.listTakeovers())
           .extracting(query -> query.report().id())
           .containsExactlyInAnyOrderElementsOf(ids);
+    }
+  }
+
+  @Test
+  void restartedVotersCampaignWithoutWaitingForTheElectionTimeout() throws IOException {
+    var logger = (Logger) LoggerFactory.getLogger(VoterSupervisor.class);
+    var campaignCount = new AtomicLong();
+    var appender =
+        new AppenderBase<ILoggingEvent>() {
+          @Override
+          protected void append(ILoggingEvent event) {
+            if (event.getMessage().startsWith("campaigning")) {
+              campaignCount.incrementAndGet();
+            }
+          }
+        };
+    appender.start();
+    Level previousLevel = logger.getLevel();
+    logger.setLevel(Level.INFO);
+    logger.addAppender(appender);
+    try (TestCluster cluster =
+        new TestCluster(directory, TestConfigs.createConfig(directory, 2, "sources: []"))) {
+      saveQueries(cluster, "q", 1);
+      List<String> nodes = List.of("n0", "n1");
+      int restartCount = 0;
+      // Ratis's random timeout can expire first in any one restart.
+      do {
+        nodes.forEach(cluster::stopNode);
+        campaignCount.set(0);
+        nodes.forEach(cluster::startNode);
+        cluster.awaitQuorum();
+      } while (campaignCount.get() == 0 && ++restartCount < 20);
+
+      assertThat(campaignCount).hasPositiveValue();
+    } finally {
+      logger.detachAppender(appender);
+      logger.setLevel(previousLevel);
     }
   }
 
@@ -391,6 +434,35 @@ class ClusterTest {
       cluster.stopNode("n2");
       await().atMost(TIMEOUT).until(() -> !cluster.listTakeovers().isEmpty());
       assertThat(cluster.listTakeovers().getFirst().parameterValues()).isEqualTo(values);
+    }
+  }
+
+  @Test
+  void commitsALargeQueryWithoutTheBulkQueue() throws IOException {
+    try (var cluster =
+        new TestCluster(directory, TestConfigs.createConfig(directory, 2, "sources: []"))) {
+      var bulkMessageCount = new AtomicLong();
+      var observer =
+          new LinkObserver() {
+            @Override
+            public void recordDataSend(String node) {
+              bulkMessageCount.incrementAndGet();
+            }
+          };
+      List<String> nodes = List.of("n0", "n1");
+      nodes.forEach(node -> cluster.getNode(node).exchange().setLinkObserver(observer));
+      List<String> values = new Random(1).longs(15_000).mapToObj(Long::toString).toList();
+
+      for (String node : nodes) {
+        SavedQuery query = createQuery("q" + node, node, null);
+        cluster
+            .getLog(node)
+            .saveQuery(
+                new SavedQuery(query.report(), query.settings(), true, null, List.of(), values, 0))
+            .join();
+      }
+
+      assertThat(bulkMessageCount).hasValue(0);
     }
   }
 

@@ -26,6 +26,14 @@ class ElectionTimerTest {
   }
 
   @Test
+  void campaignsThreeTimesAfterEachReset() {
+    timer.resetAttempts(1);
+    assertThat(listAttemptMillis(0, 1)).containsExactly(0L, 900L, 1_800L);
+    timer.resetAttempts(4);
+    assertThat(listAttemptMillis(0, 4)).containsExactly(0L, 900L, 1_800L);
+  }
+
+  @Test
   void secondVoterWaitsForTheFirstVotersCampaign() {
     timer.recordLeader(1);
     assertThat(listAttemptMillis(1, 1)).startsWith(900L);
