@@ -9,7 +9,7 @@ value of another attribute. After an added attribute alone, the table failed wit
 
 **Fix.** Views and temporary tables record the attribute names of their composite types, and fail with 55000 once those differ.
 
-**Open.** PostgreSQL adapts the values. That was not tried: the import has no attribute numbers, so it cannot tell a rename from a replacement.
+**Open.** PostgreSQL adapts the values. See [clients-44](bug-clients-44.md).
 `SessionEquivalenceTest#temporaryTableFollowsAddedAttribute` is expected to fail. A renamed enum label is as in bug-clients-34.md.
 
 **Test.** `SessionEquivalenceTest#neverShiftsTheFieldsOfAStoredCompositeValue`, which failed without the temporary tables' check.

@@ -27,7 +27,10 @@ final class StateStore {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   /** Holds the format version. */
-  private static final String FILE_SUFFIX = ".v6.json";
+  private static final String FILE_SUFFIX = ".v7.json";
+
+  /** Version 6 lacks the IDs of attributes. It is deleted like version 3. */
+  private static final String VERSION_6_SUFFIX = ".v6.json";
 
   /** Version 5 lacks the import number. It is deleted like version 3. */
   private static final String VERSION_5_SUFFIX = ".v5.json";
@@ -64,6 +67,7 @@ final class StateStore {
     Optional<SourceState> cached =
         readFile(directory.resolve(source + FILE_SUFFIX), SourceState.class);
     return cached
+        .or(() -> readFile(directory.resolve(source + VERSION_6_SUFFIX), SourceState.class))
         .or(() -> readFile(directory.resolve(source + VERSION_5_SUFFIX), SourceState.class))
         .or(() -> readFile(directory.resolve(source + VERSION_4_SUFFIX), SourceState.class))
         .or(() -> readFile(directory.resolve(source + VERSION_3_SUFFIX), SourceState.class))
@@ -137,6 +141,7 @@ final class StateStore {
         savedBindings.put(source, state.bindings());
       }
       writeFile(directory, source + FILE_SUFFIX, state);
+      Files.deleteIfExists(directory.resolve(source + VERSION_6_SUFFIX));
       Files.deleteIfExists(directory.resolve(source + VERSION_5_SUFFIX));
       Files.deleteIfExists(directory.resolve(source + VERSION_4_SUFFIX));
       Files.deleteIfExists(directory.resolve(source + VERSION_3_SUFFIX));

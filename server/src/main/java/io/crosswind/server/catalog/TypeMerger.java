@@ -259,6 +259,10 @@ final class TypeMerger {
       for (int index = 0; index < type.labelIds().size(); index++) {
         labelsById.put(source + "." + type.labelIds().get(index), type.labels().get(index));
       }
+      for (int index = 0; index < type.attributeIds().size(); index++) {
+        labelsById.put(
+            source + "." + type.attributeIds().get(index), type.members().get(index).name());
+      }
       return labelsById;
     }
 

@@ -1,7 +1,10 @@
 package io.crosswind.server.local;
 
+import com.google.common.collect.Maps;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.UserType;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.query.QueryContext;
@@ -88,6 +91,32 @@ public final class AttributeBindings {
             });
       }
     }
+  }
+
+  /** Throws SQLSTATE 55000 if an attribute's name has passed to another attribute of its type. */
+  static void checkAttributeIds(List<TypeBinding> bindings, Catalog catalog, String hint) {
+    for (TypeBinding saved : bindings) {
+      for (UserType type : catalog.userTypes()) {
+        if (type.labels().isEmpty()
+            && saved.key().equals("TYPE " + type.name())
+            && !Maps.difference(
+                    mapAttributeNumbers(saved.labelsById()), mapAttributeNumbers(type.labelsById()))
+                .entriesDiffering()
+                .isEmpty()) {
+          throw createChangeError(type.name(), hint);
+        }
+      }
+    }
+  }
+
+  /** Each key has the source, the relation's OID and the attribute's name. */
+  private static Map<String, String> mapAttributeNumbers(Map<String, String> namesById) {
+    Map<String, String> numbers = new TreeMap<>();
+    namesById.forEach((id, name) -> {
+      int numberStart = id.lastIndexOf('.') + 1;
+      numbers.put(id.substring(0, numberStart) + name, id.substring(numberStart));
+    });
+    return numbers;
   }
 
   /**

@@ -93,6 +93,7 @@ public final class EnumLabelBindings {
     String hint = "drop temporary table \"%s\" and create it again".formatted(table.name());
     checkLabels(table.enumLabels(), catalog, hint);
     TypeBindings.checkTableBindings(table.typeBindings(), catalog, hint);
+    AttributeBindings.checkAttributeIds(table.typeBindings(), catalog, hint);
   }
 
   private static void checkLabels(Map<String, String> savedLabels, Catalog catalog, String hint) {
@@ -112,7 +113,9 @@ public final class EnumLabelBindings {
   private static Map<String, String> collectLabels(
       List<CommandResult.Row> typeRows, Catalog catalog) {
     Map<String, String> labelsById = new TreeMap<>();
-    selectTypes(typeRows, catalog).forEach(type -> labelsById.putAll(type.labelsById()));
+    selectTypes(typeRows, catalog)
+        .filter(type -> !type.labels().isEmpty())
+        .forEach(type -> labelsById.putAll(type.labelsById()));
     return labelsById;
   }
 

@@ -74,6 +74,7 @@ public record SourceSchema(
    * @param defaultSql see {@link UserType#defaults}; null if it has no default
    * @param isNotNull whether it is a domain with NOT NULL
    * @param writeConstraints see {@link UserType#writeConstraints}
+   * @param attributeIds for each attribute of a composite, its relation's OID, a dot and its number
    */
   public record Type(
       String name,
@@ -90,12 +91,14 @@ public record SourceSchema(
       List<String> labelIds,
       @Nullable String defaultSql,
       boolean isNotNull,
-      List<UserType.Constraint> writeConstraints) {
+      List<UserType.Constraint> writeConstraints,
+      List<String> attributeIds) {
     private static final Pattern CONSTRAINT_CLAUSE =
         Pattern.compile("(?s)^CONSTRAINT ((?:\"[^\"]*+\")++|\\S+) CHECK \\((.*)\\)$");
 
-    /** A stored type may lack the last six components. */
+    /** A stored type may lack the last seven components. */
     public Type {
+      attributeIds = Objects.requireNonNullElse(attributeIds, List.of());
       localeConstraints = Objects.requireNonNullElse(localeConstraints, List.of());
       casts = Objects.requireNonNullElse(casts, List.of());
       labelIds = Objects.requireNonNullElse(labelIds, List.of());
@@ -123,7 +126,8 @@ public record SourceSchema(
               Stream.concat(
                       writeConstraints.stream(),
                       localeConstraints.stream().map(Type::parseLocaleConstraint))
-                  .toList());
+                  .toList(),
+              attributeIds);
     }
 
     private static UserType.Constraint parseLocaleConstraint(String clause) {

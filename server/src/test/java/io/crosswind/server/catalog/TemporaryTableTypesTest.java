@@ -874,9 +874,6 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the import has no attribute numbers",
-      withExceptions = AssertionError.class)
   void replacedAttributeDoesNotKeepItsStoredValue() throws SQLException {
     server.executeScript(
         "a",
@@ -889,11 +886,32 @@ class TemporaryTableTypesTest {
           "a",
           "ALTER TYPE toll DROP ATTRIBUTE fee, ADD ATTRIBUTE fee int; CREATE TABLE new_bridges ()");
       node.awaitTable("a.new_bridges");
-      try {
-        assertThat(TestCluster.queryRows(connection, "TABLE copy")).containsExactly("(1,)");
-      } catch (SQLException failure) {
-        assertThat(failure.getSQLState()).isEqualTo("55000");
-      }
+      assertLastFieldIsNotStale(connection, "TABLE copy");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the row type of a logical table has no attribute IDs",
+      withExceptions = AssertionError.class)
+  void replacedColumnDoesNotKeepItsValueInAWholeRow() throws SQLException {
+    server.executeScript("a", "CREATE TABLE ferries AS SELECT 1 AS net, 2 AS fee");
+    node.awaitTable("a.ferries");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE copy AS SELECT ferries FROM a.ferries");
+      server.executeScript(
+          "a", "ALTER TABLE ferries DROP fee, ADD fee int; CREATE TABLE new_ferries ()");
+      node.awaitTable("a.new_ferries");
+      assertLastFieldIsNotStale(connection, "TABLE copy");
+    }
+  }
+
+  private static void assertLastFieldIsNotStale(Connection connection, String sql) {
+    try {
+      assertThat(TestCluster.queryRows(connection, sql)).containsExactly("(1,)");
+    } catch (SQLException failure) {
+      assertThat(failure.getSQLState()).isEqualTo("55000");
     }
   }
 

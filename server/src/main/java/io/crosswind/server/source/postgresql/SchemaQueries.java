@@ -374,6 +374,8 @@ final class SchemaQueries {
           SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
         'labelIds', ARRAY(
           SELECT concat(enumtypid, '.', oid) FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
+        'attributeIds', ARRAY(SELECT concat(attrelid, '.', attnum) FROM pg_attribute
+          WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
         'members', ARRAY(SELECT %2$s FROM (SELECT *, false AS attnotnull, ''::text AS attgenerated FROM part) AS a
           WHERE a.id = t.oid ORDER BY a.attnum),
         'constraints', coalesce(checks.clauses, '{}'),

@@ -1,0 +1,18 @@
+# clients-44: stored composite values do not follow their type's attributes (partly open)
+
+**Found by** an independent test of the SQL clients; the stale value by a developer.
+
+**How it showed.** After a source adds an attribute, a temporary table with that type fails with 55000.
+After `DROP ATTRIBUTE fee, ADD ATTRIBUTE fee int`, it returned the old `fee`, where PostgreSQL returns NULL.
+
+**Cause.** The values are positional text, and the check of [clients-43](bug-clients-43.md) compared only names.
+
+**Fix.** The import has the attributes' numbers. A temporary table fails with 55000 once a name has another number.
+
+**Open.** Values are not adapted. That was not implemented: it needs a rewrite of nested literals, also in the parameters of a query that finds the change while it runs.
+A table's stored whole row keeps the old value of a last column that is dropped and added again. Views do not compare the numbers, so their constants should too; that was not run.
+
+**Test.** `TemporaryTableTypesTest.replacedAttributeDoesNotKeepItsStoredValue`, which failed without the fix.
+`replacedColumnDoesNotKeepItsValueInAWholeRow` and `SessionEquivalenceTest.temporaryTableFollowsAddedAttribute` are expected to fail.
+
+**Cost.** The schema cache has version 7. An older cache is read, but lacks the numbers until its source is reached.
