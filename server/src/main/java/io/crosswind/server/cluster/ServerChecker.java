@@ -36,6 +36,7 @@ final class ServerChecker {
     private long firstLoginNanos = System.nanoTime() + FIRST_LOGIN_DELAY_NANOS;
     private long nextStartNanos = System.nanoTime();
     private long nextLoginNanos = firstLoginNanos;
+    private long earliestVerificationNanos = System.nanoTime();
     private boolean hasLoginFailed;
     private CompletableFuture<?> check = CompletableFuture.completedFuture(true);
   }
@@ -47,6 +48,11 @@ final class ServerChecker {
   private final Runnable onChange;
   private final Map<String, Boolean> reachability = new ConcurrentHashMap<>();
   private final Map<String, Probe> probes = new HashMap<>();
+  private final Map<String, String> rolesByServer = new HashMap<>();
+
+  /** The servers whose role has changed since this node's last successful login check. */
+  private final Set<String> unverifiedServers = ConcurrentHashMap.newKeySet();
+
   private volatile Consumer<ServerConfig> loginCheck = _ -> {};
   private volatile Map<String, Long> snapshotAgeMillis = Map.of();
 
@@ -66,6 +72,12 @@ final class ServerChecker {
   /** Called often, by one thread. */
   void checkServers(GatewayActivity activity) {
     snapshotAgeMillis = activity.snapshotAgeMillis();
+    for (ServerConfig server : membership.getConfig().listServers()) {
+      String previousRole = rolesByServer.put(server.name(), server.url().user());
+      if (previousRole != null && !previousRole.equals(server.url().user())) {
+        unverifiedServers.add(server.name());
+      }
+    }
     Set<String> suspects = new HashSet<>(activity.unresponsiveServers());
     for (NodeStatus status : membership.listStatuses()) {
       suspects.addAll(
@@ -108,10 +120,34 @@ final class ServerChecker {
     boolean isLoginDue =
         System.nanoTime() - (isGatewayFailing ? probe.firstLoginNanos : probe.nextLoginNanos) >= 0
             && (probe.hasLoginFailed || isGatewayFailing || !hasConnectedGateway(server.name()));
-    Boolean isReachable = hasHandshake && (!isLoginDue || tryLogIn(server, probe));
+    boolean needsVerification =
+        !isGatewayFailing
+            && unverifiedServers.contains(server.name())
+            && !hasConnectedGateway(server.name());
+    Boolean isReachable =
+        hasHandshake
+            && (needsVerification
+                ? tryVerifyRole(server, probe)
+                : (!isLoginDue || tryLogIn(server, probe)));
     if (!isReachable.equals(reachability.put(server.name(), isReachable))) {
       onChange.run();
     }
+  }
+
+  /**
+   * A move would fail the queries of the previous role, so a handshake does not suffice. After a
+   * rejected login, the gateway gets the time to connect with the repaired credentials first.
+   */
+  private boolean tryVerifyRole(ServerConfig server, Probe probe) {
+    if (!tryLogIn(server, probe)) {
+      probe.earliestVerificationNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
+      return false;
+    }
+    if (System.nanoTime() - probe.earliestVerificationNanos < 0) {
+      return false;
+    }
+    unverifiedServers.remove(server.name());
+    return true;
   }
 
   /** Such a gateway may hold all but one of the server's {@code max_connections}. */

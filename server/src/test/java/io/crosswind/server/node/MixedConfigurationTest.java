@@ -44,6 +44,28 @@ class MixedConfigurationTest {
   }
 
   @Test
+  void gatewayStaysWhileASourcesNewRoleCannotLogIn() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(2)) {
+      cluster.waitForGateways();
+      assertThat(cluster.runQuery(0, "SELECT 1 FROM orders LIMIT 1")).isEqualTo("1");
+      var membership = cluster.getCluster(0).getMembership();
+      long epoch = membership.getGatewayEpoch("sales");
+      UnaryOperator<String> roleChange =
+          text -> text.replaceAll("//reader(@[^/]*/sales)", "//second_reader$1");
+
+      cluster.updateConfig(0, roleChange);
+      cluster.updateConfig(1, roleChange);
+      TestPostgres.waitUntil(() -> membership.isServerUnreachable("sales"));
+      cluster
+          .getSource()
+          .executeScript("postgres", "CREATE ROLE second_reader LOGIN IN ROLE reader");
+
+      TestPostgres.waitUntil(() -> cluster.runQuery(0, "SELECT 1 FROM orders LIMIT 1").equals("1"));
+      assertThat(membership.getGatewayEpoch("sales")).isEqualTo(epoch);
+    }
+  }
+
+  @Test
   void queryComparesTextUnderOneLocale() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(3)) {
       for (String source : List.of("crm", "sales")) {

@@ -142,6 +142,23 @@ class SourceConnectionTest {
     assertStatementSurvivesAChangeOfRole("third_reader", 8);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a gateway keeps the session of only one previous role",
+      withExceptions = AssertionError.class)
+  void runningStatementSurvivesTwoChangesOfRole() throws IOException {
+    try (var node = new TestGateway(TestGateway.createConfig(directory, server.getPort(), 20), 1);
+        SnapshotLease lease = node.openSnapshot()) {
+      var value = startTask(() -> queryValue(lease, "SELECT a FROM public.t, pg_sleep(20)"));
+      waitUntil(() -> server.queryLong(SLEEP_COUNT_SQL) == 1);
+
+      changeRole(node, "eighth_reader");
+      changeRole(node, "ninth_reader");
+
+      assertThat(value).succeedsWithin(Duration.ofSeconds(30)).isEqualTo("1");
+    }
+  }
+
   private void assertStatementSurvivesAChangeOfRole(String role, int maxConnections)
       throws IOException {
     try (var node =
@@ -239,7 +256,7 @@ class SourceConnectionTest {
   private void changeRole(TestGateway node, String role) throws IOException {
     server.executeScript("postgres", "CREATE ROLE %s LOGIN IN ROLE readers".formatted(role));
     Path file = directory.resolve("crosswind.yaml");
-    Files.writeString(file, Files.readString(file).replace("//reader@", "//" + role + "@"));
+    Files.writeString(file, Files.readString(file).replaceAll("//\\w*reader@", "//" + role + "@"));
     node.gateway.updateConfig(ConfigLoader.loadConfig(file));
   }
 
