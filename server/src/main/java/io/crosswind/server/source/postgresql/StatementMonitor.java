@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Watches statements that have run for a while. It aborts one whose lock blocks another session,
@@ -59,6 +60,9 @@ final class StatementMonitor {
 
   private final Sleeper sleeper = new Sleeper();
 
+  /** The bytes of the current interval that were received by leases that have since closed. */
+  private final AtomicLong closedLeaseByteCount = new AtomicLong();
+
   private SaturatedTransfer saturatedTransfer = SaturatedTransfer.NONE;
   private List<WorkerLease> lastBlocked = List.of();
   private long lastSampleNanos;
@@ -80,6 +84,7 @@ final class StatementMonitor {
 
   void removeLease(WorkerLease lease) {
     leases.remove(lease);
+    closedLeaseByteCount.addAndGet(lease.takeReceivedByteCount());
   }
 
   void addHeldWorker(Worker worker) {
@@ -160,7 +165,9 @@ final class StatementMonitor {
   /** An interval measures the path if one statement was blocked at both of its ends. */
   private synchronized void recordInterval(List<WorkerLease> blocked) {
     long nowNanos = System.nanoTime();
-    long byteCount = leases.stream().mapToLong(WorkerLease::takeReceivedByteCount).sum();
+    long byteCount =
+        closedLeaseByteCount.getAndSet(0)
+            + leases.stream().mapToLong(WorkerLease::takeReceivedByteCount).sum();
     if (!Collections.disjoint(blocked, lastBlocked)) {
       saturatedTransfer =
           new SaturatedTransfer(

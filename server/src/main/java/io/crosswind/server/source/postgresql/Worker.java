@@ -8,6 +8,7 @@ import io.crosswind.server.postgres.PostgresConnection;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A worker connection. Short statements may share it: each sends its pipeline at once and reads its
@@ -32,6 +33,7 @@ final class Worker {
   private CompletableFuture<Boolean> lastTurnEnd = CompletableFuture.completedFuture(true);
   private volatile long turnStartNanos;
   private volatile boolean isAbandoned;
+  private final AtomicLong takenByteCount = new AtomicLong();
 
   Worker(PostgresConnection connection) {
     this.connection = connection;
@@ -45,6 +47,12 @@ final class Worker {
         && connection.isOpen()
         && !connection.isInTransaction()
         && !isTurnOverdue();
+  }
+
+  /** Returns the bytes that {@code connection} has received since the last call. */
+  long takeReceivedByteCount() {
+    long byteCount = connection.getReceivedByteCount();
+    return Math.max(0, byteCount - takenByteCount.getAndAccumulate(byteCount, Math::max));
   }
 
   /** Restarts the turn's clock, which is meaningless while the worker is idle. */

@@ -43,7 +43,6 @@ final class WorkerLease implements AutoCloseable {
 
   private @Nullable QueryError abortReason;
   private boolean isClosed;
-  private long receivedByteCount;
   private final long startByteCount;
   private volatile StatementListener listener = () -> {};
   private int sampleCount;
@@ -59,7 +58,6 @@ final class WorkerLease implements AutoCloseable {
     this.worker = worker;
     this.onClose = onClose;
     startByteCount = worker.connection.getReceivedByteCount();
-    receivedByteCount = startByteCount;
   }
 
   void setListener(StatementListener newListener) {
@@ -122,11 +120,9 @@ final class WorkerLease implements AutoCloseable {
     }
   }
 
-  /** Returns the bytes received since the last call, or since the lease began. */
-  synchronized long takeReceivedByteCount() {
-    long previous = receivedByteCount;
-    receivedByteCount = worker.connection.getReceivedByteCount();
-    return receivedByteCount - previous;
+  /** Returns the bytes received since the last call on any lease of the same worker. */
+  long takeReceivedByteCount() {
+    return worker.takeReceivedByteCount();
   }
 
   synchronized boolean hasWaitedForLock() {
