@@ -115,3 +115,14 @@ The error was 21000, with `crosswind.disabled_rewrites = 'all'`, for `SELECT (SE
 sorts incrementally, which evaluates the subquery only for the first rows: see bug-exactness-seed-9100.md.
 
 Seeds 9106 to 9111 (general, single_node, 700 queries each, `--variant forced_switches`) added 4,153 executions with no other rows, and three timeouts: see bug-exactness-seed-9111.md.
+
+## New seeds on d95b5b17
+None of 10,925 executions differed. The layout was single_node, on three shared cores. Independent tests of the same commit found exactness-100 and exactness-110, which these runs missed.
+
+| Seed | Generator | Versions | Queries | Compared | Executions |
+|---|---|---|---|---|---|
+| 9200 | general | same | 800 | 798 | 3,990 |
+| 9201 | preconditions | mixed | 800 | 787 | 3,935 |
+| 9202 | special_values | mixed | 600 | 600 | 3,000 |
+
+Seed 9203 (general, mixed) ran with the fixes of exactness-80, exactness-82, exactness-100 and seed 9100, and was interrupted after 2,876 executions. Its only differences were the 8 connections that the interruption closed.

@@ -130,11 +130,12 @@ record CallTranslator(TreeTranslator translator, Scope scope) {
   WindowFrame translateFrame(TreeNode clause) {
     int options = clause.getInt("frameOptions");
     int exclusionBits = options >> EXCLUSION_SHIFT;
-    return new WindowFrame(
-        (options & ROWS) != 0 ? Unit.ROWS : (options & GROUPS) != 0 ? Unit.GROUPS : Unit.RANGE,
-        translateBound(options, clause.findNode("startOffset")),
-        translateBound(options >> 1, clause.findNode("endOffset")),
-        EXCLUSIONS.get(Integer.SIZE - Integer.numberOfLeadingZeros(exclusionBits)));
+    return scope.keyMatcher.translateWithoutKeys(() ->
+        new WindowFrame(
+            (options & ROWS) != 0 ? Unit.ROWS : (options & GROUPS) != 0 ? Unit.GROUPS : Unit.RANGE,
+            translateBound(options, clause.findNode("startOffset")),
+            translateBound(options >> 1, clause.findNode("endOffset")),
+            EXCLUSIONS.get(Integer.SIZE - Integer.numberOfLeadingZeros(exclusionBits))));
   }
 
   private Bound translateBound(int options, @Nullable TreeNode offset) {

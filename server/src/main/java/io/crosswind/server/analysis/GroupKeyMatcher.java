@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class GroupKeyMatcher {
 
   private final Scope scope;
   private final List<Map.Entry<TreeNode, Variable>> keys = new ArrayList<>();
+  private boolean isDisabled;
 
   GroupKeyMatcher(Scope scope) {
     this.scope = scope;
@@ -37,6 +39,18 @@ final class GroupKeyMatcher {
 
   void addKey(TreeNode expression, Variable key) {
     keys.add(Map.entry(expression, key));
+  }
+
+  /**
+   * Runs {@code translation} for a LIMIT or a frame offset, which cannot read this level's keys.
+   */
+  <T> T translateWithoutKeys(Supplier<T> translation) {
+    isDisabled = true;
+    try {
+      return translation.get();
+    } finally {
+      isDisabled = false;
+    }
   }
 
   /** Returns null if {@code expression} is no key, or is part of an aggregated argument. */
@@ -56,7 +70,7 @@ final class GroupKeyMatcher {
   }
 
   private @Nullable Variable findOwnKey(TreeNode expression) {
-    if (!scope.isInAggregateCall) {
+    if (!scope.isInAggregateCall && !isDisabled) {
       for (Map.Entry<TreeNode, Variable> key : keys) {
         if (areEquivalent(key.getKey(), expression)) {
           return key.getValue();

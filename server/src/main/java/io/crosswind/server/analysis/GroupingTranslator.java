@@ -75,8 +75,17 @@ final class GroupingTranslator {
         key = scope.aggregateInputs.getLast().variable();
       }
       scope.groupKeys.put(reference, key);
-      // From version 18 on, a VAR stands for each use of a key, also of a constant one.
-      if (node.hasTag("VAR") || !(value instanceof Constant || value instanceof Parameter)) {
+      // From version 18 on, a VAR stands for each expression that equals a key. If the key reads
+      // no column, PostgreSQL evaluates each use separately, and only the key's own target is NULL.
+      // Earlier versions do so only for constants and subqueries.
+      boolean isConstant =
+          value instanceof Constant
+              || value instanceof Parameter
+              || ((node.hasTag("VAR") || Scalars.hasSubquery(value))
+                  && Scalars.listVariables(value).isEmpty()
+                  && !Scalars.isVolatile(value)
+                  && !Scalars.returnsSet(value));
+      if (!isConstant) {
         expressions.add(Map.entry(node, key));
       }
     }

@@ -255,8 +255,9 @@ final class QueryTranslator {
   }
 
   private Scalar translateCount(String field, Scalar defaultValue) {
-    return Objects.requireNonNullElse(
-        translator.expressions.translateOptional(query.findNode(field), scope), defaultValue);
+    return scope.keyMatcher.translateWithoutKeys(() ->
+        Objects.requireNonNullElse(
+            translator.expressions.translateOptional(query.findNode(field), scope), defaultValue));
   }
 
   /** Makes the targets at {@code indexes} columns of {@link #relation}, in one projection. */

@@ -61,3 +61,16 @@ INSERT INTO grouping_parcels VALUES (1, '{cold,fragile}'), (2, '{}'), (3, NULL);
 -- A column that the grouped key determines may be a domain over an array.
 SELECT p.id, tags, count(*) FROM grouping_parcels p JOIN other USING (id) GROUP BY p.id;
 SELECT p.id FROM grouping_parcels p GROUP BY id HAVING cardinality(tags) > count(*);
+
+-- A constant key does not replace an equal constant.
+SELECT 0 AS z, k, count(*) FROM people GROUP BY ROLLUP (1, 2) HAVING count(*) > 0;
+SELECT 2 AS quarter, 'all' AS channel, coalesce(k::text, 'all'), round(avg(id), 2) FROM people GROUP BY ROLLUP (1, 2, k);
+SELECT 5 AS z, k, max(id || 'abc')::varchar(1) FROM people GROUP BY 1, 2;
+
+-- Other keys without a column follow the version of PostgreSQL.
+SELECT current_date, k, count(*) FROM people GROUP BY ROLLUP (1, 2) HAVING date '2020-01-01' + count(*)::int < current_date AND GROUPING(current_date) = 1;
+SELECT (SELECT 0), k, count(*) + (SELECT 0) FROM people GROUP BY ROLLUP (1, 2);
+
+-- An outer column that is a key may also be a LIMIT or a frame offset.
+SELECT x.* FROM generate_series(1, 2) n, LATERAL (SELECT n, k FROM people GROUP BY 1, 2 ORDER BY 2 LIMIT n) x;
+SELECT x.* FROM generate_series(1, 2) n, LATERAL (SELECT n, k, sum(k) OVER (ORDER BY k ROWS n PRECEDING) FROM people GROUP BY 1, 2) x;
