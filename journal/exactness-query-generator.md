@@ -125,4 +125,4 @@ None of 10,925 executions differed. The layout was single_node, on three shared 
 | 9201 | preconditions | mixed | 800 | 787 | 3,935 |
 | 9202 | special_values | mixed | 600 | 600 | 3,000 |
 
-Seed 9203 (general, mixed) ran with the fixes of exactness-80, exactness-82, exactness-100 and seed 9100, and was interrupted after 2,876 executions. Its only differences were the 8 connections that the interruption closed.
+Seed 9203 (general, mixed) ran with the fixes of exactness-80, exactness-82, exactness-100 and seed 9100, and was interrupted after 2,876 executions. It counted 8 differences, as many as it had connections. The two that it printed are 08006 from the interruption.
