@@ -22,7 +22,7 @@ Each entry is one run, on four cores that the node shared with its sources and c
 
 **Failed attempt.** With the mean throughput of 2 s, two runs of the first row refused 118 and 0. The mean includes the warm-up and the planning. With the limit at all times, `heap` failed at 10x (admission-overload-matrix.md). That was not traced to the limit, but it is now confined to a slow start.
 
-**Test.** `EstimateCalibratorTest.ignoresSamplesWhileQueriesWaitForAdmission`, `ThroughputWindowTest`. No test runs this burst on a cluster.
+**Test.** `EstimateCalibratorTest.ignoresSamplesWhileQueriesWaitForAdmission`, `ThroughputWindowTest`. `OpenOverloadBugsTest.firstBurstOfJoinsIsRefusedOrAnsweredInTime` and `estimatesAreAccurateAfterABurstOfParallelJoins` test what remains.
 
 **Cost.** During a slow start, a node reports new background load up to 3 s later. More of the heavier bursts is usually accepted, and their last answers come after 16 to 27 s.
 

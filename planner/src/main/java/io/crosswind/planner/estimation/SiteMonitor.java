@@ -60,6 +60,7 @@ public final class SiteMonitor {
     private boolean isReady;
 
     private boolean isListed;
+    private boolean isExclusive;
 
     /** Equal for the stages that may be merged; null for any other. */
     private @Nullable Object mergeShape;
@@ -197,6 +198,11 @@ public final class SiteMonitor {
   /** Notes that {@code stage}, which has not started, will run as one statement. */
   public void markUnchunked(TrackedStage stage) {
     stage.isChunked = false;
+  }
+
+  /** Notes that stages like {@code stage} run one at a time, so that each takes every slot. */
+  public void markExclusive(TrackedStage stage) {
+    stage.isExclusive = true;
   }
 
   public void recordProgress(double nowSeconds, TrackedStage stage, StageProgress progress) {
@@ -379,7 +385,7 @@ public final class SiteMonitor {
       groups.add(
           new Backlog.Group(
               stage.mergeShape == null
-                  ? 1
+                  ? (stage.isExclusive ? slotCount : 1)
                   : merges.estimateWorkFraction(stage.mergeShape, slotCount),
               RemainingWork.estimateIdleSeconds(
                   Math.min(stage.idleSeconds, MAX_UNPROVEN_SECONDS + 2 * getAttainedService(stage)),

@@ -46,6 +46,13 @@ class SiteMonitorTest {
   }
 
   @Test
+  void exclusiveStageTakesEverySlotInTheBacklog() {
+    site.markExclusive(site.addStage(nowSeconds, estimateWork(PRIOR)));
+
+    assertThat(site.getState(nowSeconds, 6).backlog().countStages()).isEqualTo(6);
+  }
+
+  @Test
   void followsLoadStepAfterOneProbe() {
     recordProbes(4, 0, 1);
     assertThat(getLoad().computeSlowdown(1)).isCloseTo(4, withinPercentage(5));

@@ -176,6 +176,11 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
       public void markUnchunked() {
         startedTracker.markUnchunked();
       }
+
+      @Override
+      public void markExclusive() {
+        startedTracker.markExclusive();
+      }
     };
   }
 

@@ -28,15 +28,25 @@ final class NodeMonitor {
 
   synchronized StageTracker trackStage(Stage stage) {
     SiteMonitor.TrackedStage tracked = site.addStage(MonotonicClock.readSeconds(), stage.work());
-    return progress -> {
-      synchronized (this) {
-        double nowSeconds = MonotonicClock.readSeconds();
-        site.recordProgress(nowSeconds, tracked, progress);
-        if (progress.state() == StageProgress.State.FINISHED) {
-          throughput.recordStage(
-              nowSeconds, progress.executionSeconds(), stage.work().expected().idleSeconds());
+    return new StageTracker() {
+      @Override
+      public double recordProgress(StageProgress progress) {
+        synchronized (NodeMonitor.this) {
+          double nowSeconds = MonotonicClock.readSeconds();
+          site.recordProgress(nowSeconds, tracked, progress);
+          if (progress.state() == StageProgress.State.FINISHED) {
+            throughput.recordStage(
+                nowSeconds, progress.executionSeconds(), stage.work().expected().idleSeconds());
+          }
+          return site.getAttainedService(tracked);
         }
-        return site.getAttainedService(tracked);
+      }
+
+      @Override
+      public void markExclusive() {
+        synchronized (NodeMonitor.this) {
+          site.markExclusive(tracked);
+        }
       }
     };
   }

@@ -91,6 +91,34 @@ class OpenOverloadBugsTest {
   }
 
   @Test
+  @IntermittentFailure("a new node underestimates the wait of its first burst")
+  void firstBurstOfJoinsIsRefusedOrAnsweredInTime() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1);
+        NodeProcess node = restartOnOneCore(cluster, 0)) {
+      String sql =
+          "SELECT max(c.name || o.id), sum(o.amount / (c.id + 1)) FROM orders o, customers c";
+
+      assertThat(runBurst(node, sql, 200))
+          .allMatch(outcome -> outcome.isRefused() || outcome.isAnsweredInTime());
+    }
+  }
+
+  @Test
+  @IntermittentFailure("the work model learns a burst's contention for cores as work")
+  void estimatesAreAccurateAfterABurstOfParallelJoins() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1);
+        NodeProcess node = restartOnOneCore(cluster, 0)) {
+      String sql = "SELECT count(DISTINCT o.id * c.id) FROM orders o, customers c";
+      var _ = runBurst(node, sql, 20);
+
+      for (int index = 0; index < 4; index++) {
+        Outcome outcome = timeQuery(() -> node.openConnection("root"), sql, 20_000);
+        assertThat(outcome.estimatedMillis()).isBetween(1L, outcome.elapsedMillis() * 13 / 10);
+      }
+    }
+  }
+
+  @Test
   @IntermittentFailure("a node that is silent for 2.5 s counts as failed")
   void nodeOnAStarvedCoreStaysAlive() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(3);
@@ -159,6 +187,17 @@ class OpenOverloadBugsTest {
 
       assertThat(countControlBytes("n1") - earlierByteCount).isBetween(1.0, maxByteCount);
     }
+  }
+
+  private static List<Outcome> runBurst(NodeProcess node, String sql, int queryCount) {
+    List<Future<Outcome>> futures = new ArrayList<>();
+    try (var clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int index = 0; index < queryCount; index++) {
+        String user = "user" + index;
+        futures.add(clients.submit(() -> timeQuery(() -> node.openConnection(user), sql, 20_000)));
+      }
+    }
+    return futures.stream().map(Future::resultNow).toList();
   }
 
   private static double countControlBytes(String peer) {

@@ -1,15 +1,22 @@
 package io.crosswind.server.execution.worker;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.FairSemaphore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -19,6 +26,10 @@ import java.util.concurrent.atomic.AtomicInteger;
  * <p>A stage that starts before its inputs are complete holds a <i>streaming permit</i>. Its
  * producers may get none, so a stage whose inputs are complete also queues for a slot. The holder
  * of a slot waits for no other stage, which rules out a deadlock.
+ *
+ * <p>Stages whose state cannot spill may each fit into memory alone, and all fail together. Once
+ * one has failed beside another large stage, the stages of its shape are <i>exclusive</i>: they run
+ * one at a time. See journal/bug-overload-31.md.
  */
 final class OperatorSlots {
   private static final long HEAP_BYTES_PER_STAGE = 128 << 20;
@@ -34,7 +45,21 @@ final class OperatorSlots {
 
   private static final Duration SMALL_PERMIT_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration LARGE_PERMIT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration EXCLUSIVE_PERMIT_TIMEOUT = Duration.ofSeconds(5);
   private static final long INPUT_TIMEOUT_MILLIS = 1000;
+
+  private static final Duration EXCLUSIVE_SHAPE_LIFETIME = Duration.ofMinutes(10);
+  private static final int MAX_EXCLUSIVE_SHAPE_COUNT = 1000;
+
+  private final Cache<List<Object>, Boolean> exclusiveShapes =
+      Caffeine.newBuilder()
+          .expireAfterWrite(EXCLUSIVE_SHAPE_LIFETIME)
+          .maximumSize(MAX_EXCLUSIVE_SHAPE_COUNT)
+          .executor(Runnable::run)
+          .build();
+  private final ExpiringPermits exclusivePermits = new ExpiringPermits(1, EXCLUSIVE_PERMIT_TIMEOUT);
+  private final AtomicInteger runningLargeStageCount = new AtomicInteger();
+  private final AtomicInteger startedLargeStageCount = new AtomicInteger();
 
   /** Small stages run on virtual threads, and hundreds at once would delay all others. */
   private final ExpiringPermits smallStagePermits;
@@ -72,12 +97,16 @@ final class OperatorSlots {
             });
   }
 
-  /** Runs {@code action} when {@code stage} may start. Calls {@code onQueued} if it must queue. */
+  /**
+   * Runs {@code action} when {@code stage} may start. Calls {@code onQueued} if it must queue, and
+   * {@code onExclusive} if it is exclusive.
+   */
   void runStage(
       Stage stage,
       List<List<Spool>> inputs,
       String user,
       Runnable onQueued,
+      Runnable onExclusive,
       Runnable action,
       CancellationToken cancellation) {
     var request = new Request(stage, inputs, user, onQueued, cancellation, System.nanoTime());
@@ -85,6 +114,54 @@ final class OperatorSlots {
       runInSlot(request, action);
       return;
     }
+    var hasRun = new AtomicBoolean();
+    if (!isExclusive(request)) {
+      runLargeStage(
+          request,
+          () -> {
+            // The stage may have become exclusive while it was queued.
+            if (!isExclusive(request)) {
+              hasRun.set(true);
+              runAndRecordMemoryFailure(request, action);
+            }
+          });
+    }
+    if (!hasRun.get()) {
+      onExclusive.run();
+      if (!inputs.isEmpty()) {
+        cancellation.await(StageInputs.watchInputs(stage, inputs));
+      }
+      request.runWithPermit(
+          exclusivePermits,
+          () -> runInSlot(request, () -> runAndRecordMemoryFailure(request, action)));
+    }
+  }
+
+  private boolean isExclusive(Request request) {
+    return exclusiveShapes.getIfPresent(request.computeShape()) != null;
+  }
+
+  /** A stage that runs out of memory alone gains nothing from being exclusive. */
+  private void runAndRecordMemoryFailure(Request request, Runnable action) {
+    int startNumber = startedLargeStageCount.incrementAndGet();
+    boolean hasStartedAlone = runningLargeStageCount.incrementAndGet() == 1;
+    try {
+      action.run();
+    } catch (QueryException failure) {
+      if (failure.getError().sqlState().equals(SqlState.OUT_OF_MEMORY)) {
+        if (hasStartedAlone && startedLargeStageCount.get() == startNumber) {
+          exclusiveShapes.invalidate(request.computeShape());
+        } else {
+          exclusiveShapes.put(request.computeShape(), true);
+        }
+      }
+      throw failure;
+    } finally {
+      runningLargeStageCount.decrementAndGet();
+    }
+  }
+
+  private void runLargeStage(Request request, Runnable action) {
     try {
       if (largeStageCount.incrementAndGet() > maxUnqueuedLargeStageCount
           && request.tryAwaitInputs()) {
@@ -104,6 +181,16 @@ final class OperatorSlots {
       Runnable onQueued,
       CancellationToken cancellation,
       long assignedNanos) {
+    /** Returns the stage's input types and operators, which do not depend on literals. */
+    List<Object> computeShape() {
+      List<Object> shape = new ArrayList<>();
+      stage.inputs().forEach(input -> shape.add(input.types()));
+      if (stage.operation() instanceof Operation.Evaluate evaluation) {
+        Relations.visit(evaluation.relation(), operator -> shape.add(operator.getClass()));
+      }
+      return shape;
+    }
+
     double getIdleSeconds() {
       return stage.work().expected().idleSeconds();
     }

@@ -31,6 +31,10 @@ final class StageClock implements StatementListener {
     this.tracker = tracker;
   }
 
+  void markExclusive() {
+    tracker.markExclusive();
+  }
+
   void markReady() {
     enterState(State.QUEUED);
   }

@@ -421,7 +421,13 @@ final class StageRun {
           };
       if (isBlocking) {
         operatorSlots.runStage(
-            stage, inputs, context.user(), clock::markReady, action, operatorCancellation);
+            stage,
+            inputs,
+            context.user(),
+            clock::markReady,
+            clock::markExclusive,
+            action,
+            operatorCancellation);
       } else {
         action.run();
       }

@@ -1,8 +1,11 @@
 package io.crosswind.server.execution.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
@@ -13,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,6 +25,7 @@ class OperatorSlotsTest {
   private final OperatorSlots slots = new OperatorSlots(2, 256 << 20);
 
   private final CompletableFuture<Boolean> testEnd = new CompletableFuture<>();
+  private final AtomicInteger exclusiveStageCount = new AtomicInteger();
 
   @AfterEach
   void finishStages() {
@@ -36,6 +41,39 @@ class OperatorSlotsTest {
 
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
         .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void stagesThatRanOutOfMemoryTogetherRunOneAtATimeUntilThePermitExpires() {
+    runStage(0.5, this::runOutOfMemory);
+    long startNanos = System.nanoTime();
+
+    startEndlessStages(2, 0.5);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofSeconds(5));
+    assertThat(exclusiveStageCount).hasValue(2);
+  }
+
+  @Test
+  void stagesThatRunOutOfMemoryAloneAreNoLongerExclusive() {
+    runStage(0.5, this::runOutOfMemory);
+    runOutOfMemory();
+
+    startEndlessStages(2, 0.5);
+
+    assertThat(exclusiveStageCount).hasValue(1);
+  }
+
+  private void runOutOfMemory() {
+    var failure = new QueryException(SqlState.OUT_OF_MEMORY, "a window partition needs 200 MB");
+    assertThatThrownBy(() ->
+            runStage(
+                0.5,
+                () -> {
+                  throw failure;
+                }))
+        .isSameAs(failure);
   }
 
   private void startEndlessStages(int stageCount, double idleSeconds) {
@@ -60,6 +98,13 @@ class OperatorSlotsTest {
             List.of(),
             1,
             new WorkEstimate(1, new WorkEstimate.Work(1, 10, idleSeconds), 0.7));
-    slots.runStage(stage, List.of(), "ann", () -> {}, action, new CancellationToken());
+    slots.runStage(
+        stage,
+        List.of(),
+        "ann",
+        () -> {},
+        exclusiveStageCount::incrementAndGet,
+        action,
+        new CancellationToken());
   }
 }
