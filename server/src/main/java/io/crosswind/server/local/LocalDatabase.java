@@ -12,6 +12,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.TableName;
@@ -118,6 +119,9 @@ public final class LocalDatabase implements AutoCloseable {
     volatile LogicalSchema schema;
     volatile AnalysisCache analyses;
 
+    /** Has each definition from before its DDL commits until {@link #schema} has it. */
+    volatile @Nullable Catalog pendingCatalog;
+
     Instance(
         LocalServer server,
         Catalog catalog,
@@ -127,7 +131,9 @@ public final class LocalDatabase implements AutoCloseable {
       this.server = server;
       profile = LocalProfiles.readProfile(server);
       analyzer = new QueryAnalyzer(server, new BuiltInFunctions(server));
-      installer = new SchemaInstaller(server, analyzer, SessionSettings.createDefault(timeZone));
+      installer =
+          new SchemaInstaller(
+              server, analyzer, SessionSettings.createDefault(timeZone), this::recordPendingView);
       readerRoles = new ReaderRoles(server);
       schema =
           installer
@@ -142,13 +148,21 @@ public final class LocalDatabase implements AutoCloseable {
         Catalog catalog, List<ViewDefinition> views, Set<String> configuredViewNames) {
       analyzer.clearLookups();
       readerRoles.clearRoles();
-      schema =
-          installer
-              .installSchema(
-                  LocalProfiles.applyProfile(catalog, profile), views, configuredViewNames)
-              .withViewColumns();
+      Catalog localCatalog = LocalProfiles.applyProfile(catalog, profile);
+      pendingCatalog = localCatalog.withViewColumns(schema.catalog().viewColumns());
+      schema = installer.installSchema(localCatalog, views, configuredViewNames).withViewColumns();
+      pendingCatalog = null;
       installer.updateRowCounts(catalog);
       analyses = new AnalysisCache(analyzer, new LiteralConverter(server));
+    }
+
+    private void recordPendingView(TableName name, List<Column> columns) {
+      Catalog pending = pendingCatalog;
+      if (pending != null && !columns.equals(pending.viewColumns().getOrDefault(name, columns))) {
+        Map<TableName, List<Column>> viewColumns = new HashMap<>(pending.viewColumns());
+        viewColumns.put(name, columns);
+        pendingCatalog = pending.withViewColumns(viewColumns);
+      }
     }
   }
 
@@ -446,6 +460,19 @@ public final class LocalDatabase implements AutoCloseable {
     return getInstance().schema.catalog();
   }
 
+  /**
+   * Returns the installed catalog and, during a schema change, the pending one. A change commits in
+   * steps, so a stage may see the definitions of either. Does not wait for the change, whose DDL
+   * may be waiting for the caller's locks.
+   */
+  public List<Catalog> listVisibleCatalogs() {
+    Instance current = getInstance();
+    // A change assigns schema before it clears pendingCatalog, so the reads take the reverse order.
+    Catalog pending = current.pendingCatalog;
+    Catalog installed = current.schema.catalog();
+    return pending == null ? List.of(installed) : List.of(installed, pending);
+  }
+
   /** Returns why each table or view of the installed catalog that is missing here is missing. */
   public List<QueryError> listMissingRelations() {
     return List.copyOf(getInstance().schema.missingRelations().values());
@@ -520,12 +547,14 @@ public final class LocalDatabase implements AutoCloseable {
       Consumer<Batch> output,
       CancellationToken cancellation) {
     long queuedNanos = System.nanoTime();
+    Instance current = getInstance();
     return useConnection(
-        getInstance().server.stagePool,
+        current.server.stagePool,
         cancellation,
         connection -> {
           long startNanos = System.nanoTime();
           onStart.run();
+          LogicalSchema initialSchema = current.schema;
           try {
             if (!typeDefinitions.isEmpty()) {
               connection.execute("BEGIN");
@@ -534,6 +563,13 @@ public final class LocalDatabase implements AutoCloseable {
             new StageStatement(connection, cancellation, tableBudget)
                 .execute(operation, definitions, finishedInputs, columnTypes, settings, output);
           } catch (QueryException failure) {
+            if (failure.getError().sqlState().equals(SqlState.UNDEFINED_OBJECT)
+                && (current.pendingCatalog != null
+                    || !current.schema.relationNames().equals(initialSchema.relationNames()))) {
+              // A schema change also drops and recreates relations whose row types stay the same.
+              throw new QueryException(
+                  failure.getError().withKind(QueryError.Kind.SCHEMA_CHANGED), failure);
+            }
             throw RaisedError.decodeError(failure);
           }
           return new LocalTiming(

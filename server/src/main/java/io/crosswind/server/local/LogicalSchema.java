@@ -38,17 +38,18 @@ record LogicalSchema(
   private static final Pattern TRANSIENT_SQL_STATE =
       Pattern.compile("08...|40P01|53100|53300|55P03|57P0[12]|58030");
 
-  record View(ViewDefinition definition, AnalyzedQuery query) {}
+  record View(ViewDefinition definition, AnalyzedQuery query) {
+    List<Column> listColumns() {
+      return query.columns().stream()
+          .map(column -> new Column(column.name(), column.type(), false))
+          .toList();
+    }
+  }
 
   /** Returns a copy whose catalog has the columns of {@link #views}. */
   LogicalSchema withViewColumns() {
     Map<TableName, List<Column>> viewColumns = new HashMap<>();
-    views.forEach((name, view) ->
-        viewColumns.put(
-            name,
-            view.query().columns().stream()
-                .map(column -> new Column(column.name(), column.type(), false))
-                .toList()));
+    views.forEach((name, view) -> viewColumns.put(name, view.listColumns()));
     return replaceCatalog(catalog.withViewColumns(viewColumns));
   }
 

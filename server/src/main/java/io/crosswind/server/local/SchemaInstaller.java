@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,9 @@ final class SchemaInstaller {
   private final QueryAnalyzer analyzer;
   private final SessionSettings viewSettings;
 
+  /** Receives the name and columns of each view before its definition is committed. */
+  private final BiConsumer<TableName, List<Column>> viewListener;
+
   private final TypeInstaller types;
   private final Map<TableName, String> installedTables = new HashMap<>();
   private final Map<TableName, Long> rowCounts = new HashMap<>();
@@ -56,11 +60,16 @@ final class SchemaInstaller {
   /** For each configured view, the views whose rows or row types it uses. */
   private final Map<TableName, List<TableName>> inputViewNames = new HashMap<>();
 
-  SchemaInstaller(LocalServer server, QueryAnalyzer analyzer, SessionSettings viewSettings) {
+  SchemaInstaller(
+      LocalServer server,
+      QueryAnalyzer analyzer,
+      SessionSettings viewSettings,
+      BiConsumer<TableName, List<Column>> viewListener) {
     this.server = server;
     types = new TypeInstaller(server);
     this.analyzer = analyzer;
     this.viewSettings = viewSettings;
+    this.viewListener = viewListener;
   }
 
   LogicalSchema installSchema(
@@ -275,8 +284,9 @@ final class SchemaInstaller {
             .queryCatalog("SELECT to_regclass($1)::oid", SqlText.quoteTableName(name))
             .getFirst()
             .getLong(0);
-    editor.connection().execute("COMMIT");
     var view = new LogicalSchema.View(definition, RetainedQueries.releaseCatalog(query));
+    viewListener.accept(name, view.listColumns());
+    editor.connection().execute("COMMIT");
     installedViews.put(name, view);
     schema.relationNames().put(oid, name);
     schema.views().put(name, view);

@@ -10,6 +10,7 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.UserType;
+import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.source.SourceIdentity;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,8 +87,12 @@ public record StageAssumptions(
           services.gateway().getConfig(), server.source(), sourceIdentity, site.node());
     }
     if (locale != null) {
-      checkCatalog(site, services.localDatabase().getCatalog());
+      checkDatabase(site, services.localDatabase());
     }
+  }
+
+  void checkDatabase(Site site, LocalDatabase database) {
+    database.listVisibleCatalogs().forEach(catalog -> checkCatalog(site, catalog));
   }
 
   void checkCatalog(Site site, Catalog installed) {
