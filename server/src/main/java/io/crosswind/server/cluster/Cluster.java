@@ -92,7 +92,13 @@ public final class Cluster implements AutoCloseable {
     LeaderPlacement placement = new LeaderPlacement();
     LogService log = new LogService(exchange, voter, state, membership, placement::recordSave);
     queryLog = new ReplicatedQueryLog(exchange, membership, state);
-    takeovers = new TakeoverScheduler(exchange, membership, state, log);
+    takeovers =
+        new TakeoverScheduler(
+            exchange,
+            membership,
+            state,
+            log,
+            new DeliveryMigration(dataDirectory, exchange, membership, log));
     leaderTasks = new LeaderTasks(voter, state, membership, log, placement);
     diskMonitor = new DiskMonitor(dataDirectory, System::nanoTime, membership::setDiskProblem);
     membership.setDiskCheck(diskMonitor::checkDisk);

@@ -33,16 +33,22 @@ final class TakeoverScheduler {
   private final GossipMembership membership;
   private final ClusterState state;
   private final LogService log;
+  private final DeliveryMigration deliveryMigration;
 
   private final Set<String> deliveringIds = ConcurrentHashMap.newKeySet();
   private final Map<String, Integer> deliveredAttempts = new ConcurrentHashMap<>();
 
   TakeoverScheduler(
-      Exchange exchange, GossipMembership membership, ClusterState state, LogService log) {
+      Exchange exchange,
+      GossipMembership membership,
+      ClusterState state,
+      LogService log,
+      DeliveryMigration deliveryMigration) {
     this.exchange = exchange;
     this.membership = membership;
     this.state = state;
     this.log = log;
+    this.deliveryMigration = deliveryMigration;
   }
 
   void scheduleTakeovers() {
@@ -53,10 +59,15 @@ final class TakeoverScheduler {
         .keySet()
         .removeIf(id -> state.findQuery(id).map(LoggedQuery::isFinished).orElse(true));
     List<NodeConfig> available = membership.listAvailableNodes();
-    List<QueryReport> orphans =
+    List<LoggedQuery> abandoned =
         state.listUnfinishedQueries().stream()
             .filter(query -> isOrphaned(query) && !isOwnerAwaited(query))
+            .toList();
+    Set<String> excludedIds = deliveryMigration.migrateOutcomes(abandoned);
+    List<QueryReport> orphans =
+        abandoned.stream()
             .map(LoggedQuery::getReport)
+            .filter(report -> !excludedIds.contains(report.id()))
             .limit(MAX_BATCH_CLAIM_COUNT)
             .toList();
     if (!orphans.isEmpty() && !available.isEmpty()) {
