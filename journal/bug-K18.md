@@ -21,6 +21,8 @@
 
 Stages beyond the cores now also queue for expiring permits (`OperatorSlotsTest`), and a node or link that is refusing counts the age of its oldest short stage as a wait. Six later runs on five cores accepted 52 to 66 queries, of which 2, 0, 7, 6, 1 and 2 were late: up to 12%. About 30 are accepted in the first 3 s, and they share the cores for 14 to 17 s, so the predicted wait at that time is too low.
 
+On six cores, 8 of 46 accepted queries were late before the fix of bug-overload-31.md, and 8 of 42 and 9 of 35 after it: up to 26%. The longest network time of their stages had a median of 8 to 13 s.
+
 **Failed attempt.** Half of the accepted queries switched plans, and one late query discarded 7 s of work that way, because operators run at a low priority and so do not count as saturating the cores. Stopping reviews for timing while any node refuses queries lowered that share to a third, but 1, 3, 8 and 3 queries were late. It was undone.
 
 **Test.** `AdmissionControllerTest.refusesLargeQueriesWhoseTransfersExceedTheNodesCpu` and `refusesLargeQueriesWhileEarlierOnesAreOverdueOnBusyCores`. `OpenOverloadBugsTest.newNodeRefusesLargeQueriesAtOnceOrAnswersThemInTime` shows what remains.

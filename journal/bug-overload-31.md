@@ -17,11 +17,12 @@ Each row is one run on six cores of a busy machine.
 | `d95b5b17` | One for each node | 1.9 | 0 of 53, 0 of 41, 2 of 34 | 21.1 |
 | Fixed | Shared | 3.3 | 0 of 77, 0 of 66, 0 of 70 | 16.7 |
 | Fixed | One for each node | 2.3 | 0 of 54, **2 of 46**, 0 of 57 | 19.2 |
+| Fixed | Shared | 3.3 | Only 10x: **4 of 77** | 22.6 |
 
-With the fix, goodput was 91 to 104% of the capacity in those runs. `steady` and all six bursts passed without a refusal. The other five resources were not repeated.
+With the fix, goodput was 91 to 104% of the capacity in those runs. `steady` and all six bursts passed without a refusal. `node_cpu`, run only at 10x, **failed** with 4 of 166 late; none of its stages ran out of memory, so the fix did not apply. The other four resources were not repeated.
 
 **Test.** `OperatorSlotsTest.stagesThatRanOutOfMemoryTogetherRunOneAtATimeUntilThePermitExpires` and `SiteMonitorTest.exclusiveStageTakesEverySlotInTheBacklog`.
 
 **Cost.** Such a stage waits for its complete inputs, even if it is smaller than the one that failed. With many cores and little memory, parallel restarts in PostgreSQL may have had a higher throughput; that was not measured.
 
-**What remains.** Of the two late queries, one had switched plans, and the other ran its window at a source for 13 s instead of 3 s. A node also learns a shape only from a failure, so its first overload can still accept too much, as `OpenOverloadBugsTest.newNodeRefusesLargeQueriesAtOnceOrAnswersThemInTime` tests.
+**What remains.** Of the two late queries at 5x, one had switched plans, and the other ran its window at a source for 13 s instead of 3 s. A node also learns a shape only from a failure, so its first overload can still accept too much, as `OpenOverloadBugsTest.newNodeRefusesLargeQueriesAtOnceOrAnswersThemInTime` tests.
