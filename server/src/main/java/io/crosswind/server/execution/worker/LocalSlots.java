@@ -12,8 +12,15 @@ public final class LocalSlots {
 
   /** Long stages can fill every core, and short ones get a third as many slots again. */
   public LocalSlots(int coreCount) {
+    this(coreCount, Integer.MAX_VALUE);
+  }
+
+  /**
+   * At most {@code maxStageCount} stages run at once, including those that have turned out long.
+   */
+  LocalSlots(int coreCount, int maxStageCount) {
     int slotCount = Math.max(MIN_LONG_STAGE_COUNT, coreCount) * 4 / 3;
-    connectionCount = 2 * slotCount;
+    connectionCount = Math.min(2 * slotCount, maxStageCount);
     scheduler.setSlotLimit(slotCount);
     checkRunningStages();
   }

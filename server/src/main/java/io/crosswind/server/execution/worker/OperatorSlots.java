@@ -77,7 +77,7 @@ final class OperatorSlots {
     int permitCount =
         Math.max(MIN_STREAMING_PERMIT_COUNT, (int) (heapByteCount / HEAP_BYTES_PER_STAGE));
     streamingPermits = new FairSemaphore(permitCount - permitCount / 4, permitCount / 4);
-    slots = new LocalSlots(Math.min(coreCount, permitCount));
+    slots = new LocalSlots(Math.min(coreCount, permitCount), 2 * permitCount);
     smallStagePermits = new ExpiringPermits(coreCount, SMALL_PERMIT_TIMEOUT);
     largeStagePermits = new ExpiringPermits(coreCount, LARGE_PERMIT_TIMEOUT);
     maxUnqueuedLargeStageCount = Math.max(MIN_STREAMING_PERMIT_COUNT, coreCount);

@@ -65,6 +65,21 @@ class OperatorSlotsTest {
     assertThat(exclusiveStageCount).hasValue(1);
   }
 
+  @Test
+  void heapLimitsTheStagesThatHaveTurnedOutLong() {
+    AtomicInteger startedCount = submitEndlessStages(20, 0.5);
+    await().atMost(Duration.ofMinutes(1)).until(() -> startedCount.get() >= 5);
+
+    // Two streaming permits and four slots.
+    await()
+        .during(Duration.ofSeconds(6))
+        .atMost(Duration.ofSeconds(20))
+        .untilAsserted(() -> {
+          slots.checkRunningStages();
+          assertThat(startedCount).hasValueLessThanOrEqualTo(6);
+        });
+  }
+
   private void runOutOfMemory() {
     var failure = new QueryException(SqlState.OUT_OF_MEMORY, "a window partition needs 200 MB");
     assertThatThrownBy(() ->
@@ -77,6 +92,12 @@ class OperatorSlotsTest {
   }
 
   private void startEndlessStages(int stageCount, double idleSeconds) {
+    AtomicInteger startedCount = submitEndlessStages(stageCount, idleSeconds);
+    await().atMost(Duration.ofMinutes(1)).until(() -> startedCount.get() == stageCount);
+  }
+
+  /** Returns the counter of the stages that have started. */
+  private AtomicInteger submitEndlessStages(int stageCount, double idleSeconds) {
     var startedCount = new AtomicInteger();
     for (int index = 0; index < stageCount; index++) {
       Thread.startVirtualThread(() ->
@@ -87,7 +108,7 @@ class OperatorSlotsTest {
                 testEnd.join();
               }));
     }
-    await().atMost(Duration.ofMinutes(1)).until(() -> startedCount.get() == stageCount);
+    return startedCount;
   }
 
   private void runStage(double idleSeconds, Runnable action) {
