@@ -80,3 +80,13 @@ With the fix of bug-slow-start-estimates.md, before its limit was confined to a 
 
 Without the fix, `heap` at 10x had 0 of 46 and 0 of 53 late. That run measured a capacity of 1.3 queries a second instead of 2.9, so it offered under half the load.
 Its second cell reported a wrong answer 0.3 s after a timeout had begun to stop the testbed, and was not repeated.
+
+## Sources and links after the change of the saturated rate
+
+One run at `4d677394` (bug-history-110.md), on six shared cores of a busy machine. No accepted query was late, and all nine cells passed.
+
+| Load | Accepted at 2x, 5x and 10x | Longest, s | Goodput |
+|---|---|---|---|
+| `source` | 122, 173, 163 | 14.8 | 86, 99, 110% |
+| `link` | 447, 375, 355 | 20.9 | 128, 114, 116% |
+| `source_link` | 58, 56, 57 | 11.7 | 88, 109, 91% |

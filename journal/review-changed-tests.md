@@ -23,4 +23,4 @@ A reviewer who wrote none of these changes read each hunk of `git diff adb705f5`
 | `.ci/run` | The same fault options, with the JVM's default compilers. |
 | All others | As strict: changed signatures, formats or fixtures. |
 
-**Lead, from reading only.** No code reads the `deliveries.v1` of 0.2.0. A query whose delivery was recorded only there when all nodes stopped for the upgrade may not be reported as succeeded. That takes a crash of all nodes just before the upgrade, so its steps now ask for another start of 0.2.0 then.
+**Lead, from reading only.** No code reads the `deliveries.v1` of 0.2.0. A query whose delivery was recorded only there when all nodes stopped for the upgrade may not be reported as succeeded. It was later reproduced and fixed: bug-operations-131.md.
