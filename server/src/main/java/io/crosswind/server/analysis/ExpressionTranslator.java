@@ -377,6 +377,11 @@ final class ExpressionTranslator {
       // The cast of one element may be refused, or may keep its bytes.
       Scalar element = new Constant(null, Types.getElementType(operand.type()));
       Scalar cast = translateWithPlaceholder(node.getNode("elemexpr"), element, scope);
+      Scalar unbounded =
+          findUnboundedArray(node.getNode("elemexpr"), operand, /* isNested= */ false);
+      if (unbounded != null) {
+        return parseArray(unbounded, node, type);
+      }
       if (cast instanceof Call call
           && call.routine().implementation().equals(Routine.BINARY_CAST)
           && call.arguments().contains(element)) {
@@ -384,6 +389,63 @@ final class ExpressionTranslator {
       }
     }
     Routine routine = Routine.ofCast(implementation, Types.getBaseName(operand.type()), volatility);
+    return new Call(routine, List.of(operand), type);
+  }
+
+  /**
+   * Returns {@code array} converted without a length limit, or null unless {@code elementCast}
+   * checks a length as an assignment does.
+   *
+   * @param isNested whether {@code elementCast} applies to arrays inside {@code array}'s elements
+   */
+  private @Nullable Scalar findUnboundedArray(
+      TreeNode elementCast, Scalar array, boolean isNested) {
+    if (elementCast.hasTag("COERCETODOMAIN")) {
+      return findUnboundedArray(elementCast.getNode("arg"), array, isNested);
+    }
+    if (elementCast.hasTag("ARRAYCOERCEEXPR")) {
+      return findUnboundedArray(elementCast.getNode("elemexpr"), array, /* isNested= */ true);
+    }
+    // The arguments of a length coercion are the value, the type modifier and isExplicit.
+    List<TreeNode> arguments = elementCast.getNodes("args");
+    if (arguments.size() != 3 || !"f".equals(translator.findConstantValue(arguments.getLast()))) {
+      return null;
+    }
+    if (isNested) {
+      // No unbounded type exists for the nested array, and a cast function may change its text.
+      if (arguments.getFirst().hasTag("FUNCEXPR")) {
+        throw TreeTranslator.refuseFeature(
+            "assigning this element type to nested arrays with a length limit");
+      }
+      return array;
+    }
+    ValueType type = Types.arrayOf(readType(elementCast, "funcresulttype", "", "funccollid"));
+    return createCast(
+        Routine.ARRAY_CAST, array, new ValueType(type.name(), array.type().collation()));
+  }
+
+  /** An explicit array cast truncates elements, but the input function checks their length. */
+  private static Scalar parseArray(Scalar array, TreeNode cast, ValueType type) {
+    var textType = new ValueType("text", array.type().collation());
+    Scalar text = createCast(Routine.TEXT_CAST, array, textType);
+    TreeNode elementCast = cast.getNode("elemexpr");
+    if (elementCast.hasTag("FUNCEXPR") && !Types.isUserDefined(type)) {
+      // A cast from text passes a type modifier to the input function only inside a domain.
+      text =
+          new TemplateBuilder("CAST(pg_catalog.array_in(pg_catalog.textout(")
+              .addOperand(text)
+              .addText(
+                  "), %d, %d) AS pg_catalog.text)"
+                      .formatted(elementCast.getOid("funcresulttype"), cast.getInt("resulttypmod")))
+              .addRoutine(TreeTranslator.PRIVATE_SYNTAX)
+              .build(ValueType.of("text"));
+    }
+    return createCast(Routine.TEXT_CAST, text, type);
+  }
+
+  private static Scalar createCast(String implementation, Scalar operand, ValueType type) {
+    Routine routine =
+        Routine.ofCast(implementation, Types.getBaseName(operand.type()), Volatility.STABLE);
     return new Call(routine, List.of(operand), type);
   }
 

@@ -26,7 +26,7 @@ record InexactConstructs(Map<Long, String> domainNames, Set<Long> localeFunction
   /**
    * Only a cast to a domain has the field {@code coercionformat}. The group {@code assignment}
    * matches if it converts a whole column of an INSERT, or its elements. The write checks those
-   * values, unless {@link QueryTree#removeImplicitArrayModifiers} removes the cast.
+   * values. A cast above an array modifier is still refused.
    */
   private static final Pattern DOMAIN_CAST_PATTERN =
       Pattern.compile(

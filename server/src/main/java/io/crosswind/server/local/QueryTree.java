@@ -43,10 +43,6 @@ record QueryTree(String nodeText, Set<Constant> clockLiterals) {
           Pattern.DOTALL);
   private static final Pattern TARGET_ENTRY =
       Pattern.compile(" :relid (\\d+) (?::inh \\w+ )?:relkind \\w :rellockmode 3 ");
-  private static final Pattern ARRAY_DOMAIN_ASSIGNMENT =
-      Pattern.compile(
-          "( :resulttype (\\d+) :resulttypmod \\d+ :resultcollid \\d+ :coerceformat 2 :location -?\\d+\\})"
-              + " :resulttype \\d+( :resulttypmod -1 :resultcollid \\d+ :coercionformat 2 )");
   private static final Pattern CONSTANT_BYTES =
       Pattern.compile(" :consttype (?:14[23]|\\d{5,}) [^{}\\[]*+(\\[[^]]*+)");
   private static final Pattern OPERATOR_FIELD = Pattern.compile(" :opnos? (\\d+|\\([^)]*\\))");
@@ -201,21 +197,6 @@ record QueryTree(String nodeText, Set<Constant> clockLiterals) {
     return Pattern.compile(" :consttype " + typeOid + " [^{}]* :constisnull false ")
         .matcher(nodeText)
         .find();
-  }
-
-  /**
-   * An array's assignment cast would be printed as an explicit one, which truncates its elements.
-   * So would that to a domain over an array, which becomes a cast to the base type. The INSERT of
-   * the rows applies both again.
-   */
-  QueryTree removeImplicitArrayModifiers() {
-    return new QueryTree(
-        ARRAY_DOMAIN_ASSIGNMENT
-            .matcher(nodeText)
-            .replaceAll("$1 :resulttype $2$3")
-            .replaceAll(
-                " :resulttypmod \\d+( :resultcollid \\d+ :coerceformat 2 )", " :resulttypmod -1$1"),
-        clockLiterals);
   }
 
   /** Returns the aliases of the parenthesized joins. */

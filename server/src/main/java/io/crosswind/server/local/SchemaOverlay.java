@@ -473,16 +473,11 @@ final class SchemaOverlay {
                     view.definition(), analyzer.translateStatement(body, schema)));
       }
     }
-    if (isInsert) {
-      // The returned tree lacks some casts to domains.
-      schema.inexactConstructs().checkTree(statement.tree());
-    }
     return new ParsedStatement(
         sql,
         statement.parameterTypeOids(),
         statement.fields().stream().map(this::replaceRowType).toList(),
-        describeRestoredTables(
-                isInsert ? statement.tree().removeImplicitArrayModifiers() : statement.tree())
+        describeRestoredTables(statement.tree())
             .replaceTypes(
                 replacementTypeOids,
                 oid ->

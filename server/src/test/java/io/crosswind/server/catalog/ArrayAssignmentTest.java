@@ -1,0 +1,111 @@
+package io.crosswind.server.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crosswind.server.node.TestCluster;
+import io.crosswind.server.postgres.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** INSERT ... SELECT with arrays whose types have lengths or domain constraints. */
+class ArrayAssignmentTest {
+  private static TestPostgres server;
+  private static TestNode node;
+
+  @BeforeAll
+  static void startNode(@TempDir Path directory) throws IOException {
+    server = new TestPostgres(TestNode.openDirectory(directory).resolve("source"));
+    server.executeScript("postgres", "CREATE DATABASE a");
+    server.executeScript(
+        "a",
+        """
+        CREATE DOMAIN code AS varchar(4); CREATE DOMAIN padded_code AS char(4); CREATE DOMAIN bitmask AS bit(3);
+        CREATE DOMAIN required_code AS code NOT NULL; CREATE DOMAIN required_codes AS required_code[];
+        CREATE DOMAIN codes AS code[]; CREATE DOMAIN varchar_array AS varchar(4)[];
+        CREATE DOMAIN required_array AS varchar_array NOT NULL; CREATE TYPE array_record AS (elements varchar(4)[]);
+        CREATE DOMAIN text_array AS text[]; CREATE DOMAIN boolean_array AS boolean[];
+        CREATE TABLE items (word text, a codes, b padded_code, c bitmask, d required_codes,
+          e required_array, f array_record, g text_array, h boolean_array);
+        INSERT INTO items (word, e) VALUES ('abc', '{}')
+        """);
+    node = new TestNode(directory.resolve("node"), server, List.of("a"), "");
+    node.awaitTable("a.items");
+  }
+
+  @AfterAll
+  static void stopNode() {
+    node.close();
+    server.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          code[]; ARRAY[%s, NULL]; word; {abc,NULL}; word || word; 22001
+          code[]; ARRAY[%s]; word = 'abc'; {true}; word <> 'abc'; 22001
+          code[]; array_fill(%s, '{1}', '{0}'); word; [0:0]={abc}; word || word; 22001
+          padded_code[]; ARRAY[%s]; word; {"abc "}; word || word; 22001
+          bitmask[]; ARRAY[%s]; B'101'; {101}; B'1'; 22026
+          codes; array_agg(%s); word; {abc}; word || word; 22001
+          required_code[]; ARRAY[%s]; word; {abc}; word || word; 22001
+          varchar_array[]; ARRAY[ARRAY[%s]::text_array]; word; {"{abc}"}; word || word; 22001
+          """)
+  void insertStoresOnlyValidArrays(
+      String columnType,
+      String expression,
+      String validOperand,
+      String expectedValue,
+      String invalidOperand,
+      String expectedState)
+      throws SQLException {
+    String query = "SELECT " + expression + " FROM a.items";
+    assertThat(insertRows(columnType, query.formatted(validOperand)))
+        .containsExactly(expectedValue);
+    assertInsertFails(columnType, query.formatted(invalidOperand), expectedState);
+  }
+
+  @Test
+  void insertChecksTheArrayFieldOfAComposite() {
+    assertInsertFails(
+        "array_record", "VALUES (NULL), (ROW(ARRAY(SELECT word || word FROM a.items)))", "22001");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no SQL cast both converts nested elements and checks their length",
+      withExceptions = AssertionError.class)
+  void insertConvertsNestedElementsWithACastFunction() {
+    assertThatNoException()
+        .isThrownBy(
+            () -> insertRows("varchar_array[]", "SELECT ARRAY['{t}'::boolean_array] FROM a.items"));
+  }
+
+  private static void assertInsertFails(String columnType, String query, String expectedState) {
+    assertThatThrownBy(() -> insertRows(columnType, query), query)
+        .hasFieldOrPropertyWithValue("SQLState", expectedState);
+  }
+
+  /** Returns the values that {@code query} stores in a new column of {@code columnType}. */
+  private static List<String> insertRows(String columnType, String query) throws SQLException {
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE copy (c " + columnType + ")");
+      statement.execute("INSERT INTO copy " + query);
+      return TestCluster.queryRows(connection, "SELECT c::text FROM copy");
+    }
+  }
+}
