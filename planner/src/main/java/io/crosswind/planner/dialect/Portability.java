@@ -391,6 +391,9 @@ final class Portability {
     // A cast prints no collation.
     addTypeName(ValueType.of(target.name()));
     addTypeName(ValueType.of(source.name()));
+    if (routine.implementation().equals(Routine.DOMAIN_CAST)) {
+      requirements.add(new Requirement.CastTarget(target));
+    }
     String implementation = routine.implementation();
     ValueType sourceElement = Types.getElementType(source);
     ValueType targetElement = Types.getElementType(target);

@@ -161,6 +161,7 @@ public final class PostgresDialect implements Dialect {
       case Collation(var name) -> catalog.hasSameCollation(source, name);
       case TimeZone(var name) -> timeZones.agreeOn(List.of(source), name);
       case Requirement.ParameterType(var type) -> !isDomain(type) && !hasOmittedConstraint(type);
+      case Requirement.CastTarget(var type) -> !hasOmittedConstraint(type);
       case NamedType(var type) -> SourceTarget.findTypeName(catalog, source, type).isPresent();
       case Extension(var name) -> profile.environment().extensionSchemas().containsKey(name);
     };

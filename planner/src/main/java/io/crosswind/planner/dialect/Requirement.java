@@ -26,5 +26,8 @@ sealed interface Requirement {
   /** The source accepts every value of {@code type} that a node can hold, including NULL. */
   record ParameterType(ValueType type) implements Requirement {}
 
+  /** A cast to {@code type} checks no constraint at the source that a node omits. */
+  record CastTarget(ValueType type) implements Requirement {}
+
   record Extension(String name) implements Requirement {}
 }

@@ -1,6 +1,7 @@
 package io.crosswind.server.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosswind.server.node.TestCluster;
@@ -14,6 +15,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Uses a source's types that are defined over other types. */
@@ -34,7 +37,11 @@ class DerivedTypesTest {
         CREATE DOMAIN widened AS varchar(9) DEFAULT 'a'::varchar(20);
         CREATE EXTENSION citext; CREATE TYPE namerange AS RANGE (subtype = citext);
         CREATE TABLE items (t truncated, o optional, p padded, d duration, c code, names namemultirange, w widened);
-        INSERT INTO items (c, names) VALUES ('x', '{[a,c]}')
+        INSERT INTO items (c, names) VALUES ('x', '{[a,c]}');
+        CREATE DOMAIN quantity AS int NOT NULL; CREATE DOMAIN subtotal AS quantity;
+        CREATE TYPE entry AS (id int, quantity quantity);
+        CREATE TABLE lines (id int, kind int, quantity quantity, subtotal subtotal, entry entry);
+        INSERT INTO lines SELECT n, n % 10, n, n FROM generate_series(1, 50000) n; ANALYZE lines
         """);
     node = new TestNode(directory.resolve("node"), server, List.of("a"), "");
     node.awaitTable("a.items");
@@ -185,6 +192,41 @@ class DerivedTypesTest {
                 "DROP TABLE staging",
                 "SELECT relname FROM pg_class WHERE relname = 'items'"))
         .containsExactly("items");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"quantity", "subtotal"})
+  void joinsATemporaryTableWithANotNullDomain(String column) throws SQLException {
+    String selectSql = "SELECT n, %s FROM generate_series(0, 3) n".formatted(column);
+
+    assertThat(joinTemporaryTable(selectSql + " JOIN a.lines ON id = n", "LEFT"))
+        .containsExactly("50000|15000");
+    assertThat(joinTemporaryTable(selectSql + " JOIN a.lines ON false", "LEFT"))
+        .containsExactly("50000|0");
+    assertThat(joinTemporaryTable(selectSql + " LEFT JOIN a.lines ON id = n", "INNER"))
+        .containsExactly("20000|15000");
+  }
+
+  @Test
+  void joinsATemporaryTableWithANullFieldOfANotNullDomain() {
+    String selectSql =
+        "SELECT n, (n, quantity)::entry FROM generate_series(0, 3) n LEFT JOIN a.lines ON id = n";
+
+    assertThatNoException()
+        .isThrownBy(() ->
+            assertThat(joinTemporaryTable(selectSql, "INNER")).containsExactly("20000|20000"));
+  }
+
+  private static List<String> joinTemporaryTable(String selectSql, String joinType)
+      throws SQLException {
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE copy (key, value) AS " + selectSql);
+      return TestCluster.queryRows(
+          connection,
+          "SELECT count(*), count(value::text || id) FROM a.lines %s JOIN copy ON kind = key"
+              .formatted(joinType));
+    }
   }
 
   /**
