@@ -10,6 +10,7 @@ import io.crosswind.server.postgres.Command;
 import io.crosswind.server.query.ViewDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,10 +36,7 @@ final class MultirangeNames {
     if (view.origin() != null || view.settings() != null) {
       return view;
     }
-    List<UserType> multiranges =
-        catalog.userTypes().stream()
-            .filter(type -> type.definition().startsWith(TypeBindings.MULTIRANGE_PREFIX))
-            .toList();
+    List<UserType> multiranges = listTypesWithMultiranges(catalog);
     if (multiranges.isEmpty()) {
       return view;
     }
@@ -51,6 +49,20 @@ final class MultirangeNames {
         null,
         view.attributeNames(),
         view.typeBindings());
+  }
+
+  /** Returns the multiranges and the types that contain one, which 0.2.0 merged as well. */
+  private static List<UserType> listTypesWithMultiranges(Catalog catalog) {
+    List<UserType> types = new ArrayList<>();
+    Set<String> names = new HashSet<>();
+    for (UserType type : catalog.userTypes()) {
+      if (type.definition().startsWith(TypeBindings.MULTIRANGE_PREFIX)
+          || TypeInstaller.mentionsAny(type.definition(), names)) {
+        types.add(type);
+        names.add(type.name());
+      }
+    }
+    return types;
   }
 
   /** An input that was recorded from the schema that 0.2.0 cached has the opaque types. */

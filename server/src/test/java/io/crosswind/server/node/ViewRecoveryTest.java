@@ -431,11 +431,51 @@ class ViewRecoveryTest {
     }
   }
 
+  @Test
+  void viewOfEarlierReleaseKeepsADomainAndACompositeOverAMultirange() {
+    try (TestCluster cluster = TestCluster.startUnshared(1)) {
+      createSpanTables(cluster);
+      String opaqueType =
+          "public.spanset /* %s */"
+              .formatted(
+                  cluster.runQuery(0, "SELECT md5(' -, public.spanmultirange, public.spanset')"));
+      var definition =
+          new ViewDefinition(
+              "nested_spans",
+              "SELECT d, COALESCE(w, '({},1)'::public.wrapper) AS w, (1)::bigint AS n FROM sales.nested",
+              List.of(
+                  new ViewDefinition.Input(
+                      new TableName("sales", "nested"),
+                      List.of("d", "w"),
+                      Map.of("d", opaqueType))),
+              null,
+              Map.of(),
+              null,
+              Map.of(),
+              List.of());
+      long id = ViewTransaction.createId();
+      cluster
+          .getCluster(0)
+          .getViewStore()
+          .commitTransaction(
+              new ViewTransaction(
+                  id,
+                  Map.of(definition.name(), SavedView.ABSENT_VERSION),
+                  List.of(),
+                  List.of(new SavedView(definition, "root", id, List.of()))));
+
+      TestPostgres.waitUntil(() -> !cluster.runQuery(0, "TABLE nested_spans").startsWith("42P01"));
+      assertThat(cluster.runQuery(0, "TABLE nested_spans")).isEqualTo("{[1,3)}|({},1)|1");
+    }
+  }
+
   private static void createSpanTables(TestCluster cluster) {
     String schemaSql =
         """
         CREATE TYPE spanrange AS RANGE (subtype = %s);
-        CREATE TABLE spans AS SELECT '{[1,3)}'::spanmultirange AS s
+        CREATE TABLE spans AS SELECT '{[1,3)}'::spanmultirange AS s;
+        CREATE DOMAIN spanset AS spanmultirange; CREATE TYPE wrapper AS (s spanmultirange, n int);
+        CREATE TABLE nested AS SELECT s::spanset AS d, NULL::wrapper AS w FROM spans
         """;
     cluster.getSource().executeScript("crm", schemaSql.formatted("integer"));
     TestPostgres.waitUntil(() -> cluster.runQuery(0, "TABLE crm.spans").equals("{[1,3)}"));
