@@ -3,16 +3,16 @@
 **Found by** an independent test of the SQL clients; the stale value by a developer.
 
 **How it showed.** After a source adds an attribute, a temporary table with that type fails with 55000.
-After `DROP ATTRIBUTE fee, ADD ATTRIBUTE fee int`, it returned the old `fee`, where PostgreSQL returns NULL.
+After `DROP ATTRIBUTE fee, ADD ATTRIBUTE fee int`, it returned the old `fee`, where PostgreSQL returns NULL. So did a saved view's constant.
 
 **Cause.** The values are positional text, and the check of [clients-43](bug-clients-43.md) compared only names.
 
-**Fix.** The import has the attributes' numbers. A temporary table fails with 55000 once a name has another number.
+**Fix.** The import has the attributes' numbers. A temporary table, or a saved view with a constant of the type, fails with 55000 once a name has another number. A node reinstalls its views after such a change.
 
 **Open.** Values are not adapted. That was not implemented: it needs a rewrite of nested literals, also in the parameters of a query that finds the change while it runs.
-A table's stored whole row keeps the old value of a last column that is dropped and added again. Views do not compare the numbers, so their constants should too; that was not run.
+A table's stored whole row keeps the old value of a last column that is dropped and added again. So does a view's constant of a table's row type, because a logical table has no attribute numbers. From the code, a view that was saved without the numbers is not checked either.
 
-**Test.** `TemporaryTableTypesTest.replacedAttributeDoesNotKeepItsStoredValue`, which failed without the fix.
-`replacedColumnDoesNotKeepItsValueInAWholeRow` and `SessionEquivalenceTest.temporaryTableFollowsAddedAttribute` are expected to fail.
+**Test.** `TemporaryTableTypesTest.replacedAttributeDoesNotKeepItsStoredValue` and `replacedAttributeDoesNotKeepItsValueInAViewConstant`, which failed without the fix.
+`replacedColumnDoesNotKeepItsValueInAWholeRow`, `replacedColumnDoesNotKeepItsValueInAViewConstant` and `SessionEquivalenceTest.temporaryTableFollowsAddedAttribute` are expected to fail.
 
 **Cost.** The schema cache has version 7. An older cache is read, but lacks the numbers until its source is reached.

@@ -10,4 +10,4 @@
 
 **A second attempt** fixed an error in the saturated rate. `StatementMonitor` omitted the bytes of statements that finished between two samples, and counted those of a shared connection once for each statement. It now counts each connection's bytes once; `SaturatedTransferTest` shows the omission. With that fix, 3 of 6 bursts were still partly refused.
 
-**Test.** None shows the refusals. They need repeated failovers on an emulated WAN.
+**Test.** `RepeatedFailoverTest` submits such a burst after each of two or three failovers on an emulated WAN, and is marked as intermittent. It has not shown the refusals yet.

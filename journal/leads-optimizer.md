@@ -17,3 +17,4 @@ a generator's rule runs it.
 | `LinearSums` evaluates a result without its guard | Fixed: bug-K34.md | Read; case |
 | `JoinPlacer` and `SourcePlanner` ignore overflow | Neither calls `needsGuard` any more. The generator found a related error: bug-left-join-order.md. | Read; case |
 | A Java range join computes a bound that overflows for an excluded row | No wrong row is possible, and the error is retried. Two such queries matched PostgreSQL. | Read; run |
+| `ARRAY(SELECT t FROM unnest(tags) t WHERE t IN (subquery))` differs from PostgreSQL | Only in the order of elements, which PostgreSQL's own plan does not keep. With `ORDER BY t`, all 20,000 rows match. | Run |

@@ -97,16 +97,23 @@ public final class AttributeBindings {
   static void checkAttributeIds(List<TypeBinding> bindings, Catalog catalog, String hint) {
     for (TypeBinding saved : bindings) {
       for (UserType type : catalog.userTypes()) {
-        if (type.labels().isEmpty()
-            && saved.key().equals("TYPE " + type.name())
-            && !Maps.difference(
-                    mapAttributeNumbers(saved.labelsById()), mapAttributeNumbers(type.labelsById()))
-                .entriesDiffering()
-                .isEmpty()) {
+        if (saved.key().equals("TYPE " + type.name())
+            && hasReplacedAttribute(saved.labelsById(), type)) {
           throw createChangeError(type.name(), hint);
         }
       }
     }
+  }
+
+  /**
+   * Returns whether a name in {@code savedNamesById} has another attribute number in {@code type}.
+   */
+  static boolean hasReplacedAttribute(Map<String, String> savedNamesById, UserType type) {
+    return type.labels().isEmpty()
+        && !Maps.difference(
+                mapAttributeNumbers(savedNamesById), mapAttributeNumbers(type.labelsById()))
+            .entriesDiffering()
+            .isEmpty();
   }
 
   /** Each key has the source, the relation's OID and the attribute's name. */

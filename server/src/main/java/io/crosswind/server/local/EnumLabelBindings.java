@@ -80,9 +80,13 @@ public final class EnumLabelBindings {
     return collectLabels(typeRows, catalog);
   }
 
-  /** Throws SQLSTATE 55000 if a label of {@code view} was renamed, and another has its name. */
+  /**
+   * Throws SQLSTATE 55000 if the name of a label or attribute in {@code view} has passed to
+   * another.
+   */
   static void checkLabels(ViewDefinition view, Catalog catalog) {
     checkLabels(view.enumLabels(), catalog, "replace the view");
+    AttributeBindings.checkAttributeIds(view.typeBindings(), catalog, "replace the view");
   }
 
   /**

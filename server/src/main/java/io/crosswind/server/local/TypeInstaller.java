@@ -3,7 +3,6 @@ package io.crosswind.server.local;
 import static io.crosswind.planner.schema.SqlText.quoteLiteral;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
@@ -43,10 +42,21 @@ final class TypeInstaller {
     this.server = server;
   }
 
-  /** Returns whether {@link #installTypes} has nothing to create, alter or drop. */
+  /**
+   * Returns whether {@link #installTypes} has nothing to create, alter or drop, and no source has
+   * replaced an attribute with one of the same name.
+   */
   boolean isCurrent(Catalog catalog) {
-    return Maps.transformValues(installed, UserType::definition)
-        .equals(Maps.transformValues(mapObjects(catalog), UserType::definition));
+    Map<String, UserType> objects = mapObjects(catalog);
+    return objects.size() == installed.size()
+        && objects.entrySet().stream()
+            .allMatch(entry -> {
+              UserType previous = installed.get(entry.getKey());
+              return previous != null
+                  && previous.definition().equals(entry.getValue().definition())
+                  && !AttributeBindings.hasReplacedAttribute(
+                      previous.labelsById(), entry.getValue());
+            });
   }
 
   /** Returns the names of the objects that {@link #installTypes} will drop. */

@@ -446,6 +446,26 @@ class SourceSemanticsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a view that calls age with one argument counts as having its source's clock",
+      withExceptions = AssertionError.class)
+  void ageInAViewHasTheTimeOfTheQuery() {
+    server.executeScript(
+        "a",
+        """
+        CREATE TABLE birthdays AS SELECT 1 AS id, timestamptz '2020-01-01' AS born_at;
+        CREATE VIEW ages AS SELECT id, age(born_at) FROM birthdays
+        """);
+    server.executeScript("c", "CREATE TABLE birthday_cards AS SELECT 1 AS id");
+    node.awaitTable("a.ages");
+    node.awaitTable("c.birthday_cards");
+    assertThat(
+            node.query(
+                "SELECT count(now() - age) FROM c.birthday_cards LEFT JOIN a.ages USING (id)"))
+        .isEqualTo("1");
+  }
+
+  @Test
   void storedClockWordHasTheTimeOfTheQuery() {
     server.executeScript("a", "CREATE TABLE deadlines AS SELECT 'now' AS word");
     node.awaitTable("a.deadlines");

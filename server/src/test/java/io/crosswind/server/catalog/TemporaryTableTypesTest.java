@@ -1,6 +1,7 @@
 package io.crosswind.server.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -904,6 +905,63 @@ class TemporaryTableTypesTest {
           "a", "ALTER TABLE ferries DROP fee, ADD fee int; CREATE TABLE new_ferries ()");
       node.awaitTable("a.new_ferries");
       assertLastFieldIsNotStale(connection, "TABLE copy");
+    }
+  }
+
+  @Test
+  void replacedAttributeDoesNotKeepItsValueInAViewConstant() throws SQLException {
+    server.executeScript(
+        "a",
+        "CREATE TYPE fare AS (net int, fee int); CREATE TABLE trams AS SELECT (1, 2)::fare AS fare");
+    node.awaitTable("a.trams");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE VIEW constant_fare AS SELECT '(1,2)'::fare FROM a.trams");
+      statement.execute("CREATE VIEW stored_fare AS SELECT fare FROM a.trams WHERE (fare).net = 1");
+      assertThat(TestCluster.queryRows(connection, "TABLE constant_fare")).containsExactly("(1,2)");
+
+      server.executeScript(
+          "a",
+          "ALTER TYPE fare DROP ATTRIBUTE fee, ADD ATTRIBUTE fee int; CREATE TABLE new_trams ()");
+      node.awaitTable("a.new_trams");
+
+      assertLastFieldIsNotStale(connection, "TABLE constant_fare");
+      assertThat(TestCluster.queryRows(connection, "TABLE stored_fare")).containsExactly("(1,)");
+      statement.execute(
+          "CREATE OR REPLACE VIEW constant_fare AS SELECT '(1,3)'::fare FROM a.trams");
+      assertThat(TestCluster.queryRows(connection, "TABLE constant_fare")).containsExactly("(1,3)");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the row type of a logical table has no attribute IDs",
+      withExceptions = AssertionError.class)
+  void replacedColumnDoesNotKeepItsValueInAViewConstant() throws SQLException {
+    server.executeScript("a", "CREATE TABLE barges AS SELECT 1 AS net, 2 AS fee");
+    node.awaitTable("a.barges");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE VIEW constant_barge AS SELECT '(1,2)'::a.barges FROM a.barges");
+      server.executeScript(
+          "a", "ALTER TABLE barges DROP fee, ADD fee int; CREATE TABLE new_barges ()");
+      node.awaitTable("a.new_barges");
+      assertLastFieldIsNotStale(connection, "TABLE constant_barge");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the default calls nextval, whose EXECUTE privilege is revoked",
+      withExceptions = AssertionError.class)
+  void serialColumnGeneratesValues() throws SQLException {
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE tickets (id serial, seat int)");
+      assertThatCode(() -> statement.execute("INSERT INTO tickets (seat) VALUES (7), (8)"))
+          .doesNotThrowAnyException();
+      assertThat(TestCluster.queryRows(connection, "SELECT id FROM tickets ORDER BY seat"))
+          .containsExactly("1", "2");
     }
   }
 

@@ -9,6 +9,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
+import io.crosswind.testbed.IntermittentFailure;
 import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.process.Commands;
 import io.crosswind.testbed.process.Parallel;
@@ -113,6 +114,38 @@ class CasesTest {
       compareScript(
           fleet,
           "SET statement_timeout = '3s'; SELECT count(*) FROM orders o JOIN attributes a ON a.id BETWEEN o.id AND o.id + 1; -- many plans");
+    }
+  }
+
+  @Test
+  @IntermittentFailure("an outer join on a disjunction or an array compares all pairs of rows")
+  void leftJoinsOnAListOfColumnsWithinTheTimeout() {
+    List<CaseFile> files = new ArrayList<>(CaseFile.readFiles(_ -> false));
+    files.add(
+        new CaseFile(
+            "left-join-list",
+            List.of(
+                "-- at a\nCREATE TABLE sites AS SELECT generate_series(1, 100000) AS id; ALTER TABLE sites ADD PRIMARY KEY (id); ANALYZE sites",
+                "-- at b\nCREATE TABLE trips AS SELECT id AS origin, id + 1 AS destination FROM generate_series(1, 100000) id; ANALYZE trips"),
+            List.of()));
+    String script =
+        "SET statement_timeout = '4s'; SELECT count(*), sum(id) FROM trips LEFT JOIN sites ON id %s;";
+    try (Fleet fleet = CaseFleet.startFleet(PostgresVersions.SAME, files)) {
+      assertThat(List.of("IN (origin, destination)", "= ANY (ARRAY[origin, destination])"))
+          .allSatisfy(condition -> compareScript(fleet, script.formatted(condition)));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the decorrelated join reads the whole series before the LIMIT applies",
+      withExceptions = AssertionError.class)
+  void stopsASeriesAtTheLimitOfACorrelatedSubquery() {
+    try (Fleet fleet =
+        CaseFleet.startFleet(PostgresVersions.SAME, CaseFile.readFiles(_ -> false))) {
+      compareScript(
+          fleet,
+          "SET statement_timeout = '2s'; SELECT id, (SELECT n FROM (SELECT generate_series(1, 1000000000000) n) s WHERE n > id LIMIT 1) FROM orders WHERE id < 10;");
     }
   }
 
