@@ -109,6 +109,26 @@ class FetchedRowsTest {
         Map.of("max_rows", "10000"));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "no join key moves below the row numbers of the sorted subquery",
+      withExceptions = AssertionError.class)
+  void passesJoinKeysBelowASetReturningSelectListOverSortedRows() {
+    fetchesBoundedRows(
+        "SELECT v.* FROM users u JOIN (SELECT id, array_agg(n) FROM (SELECT * FROM sales ORDER BY id) s, LATERAL (SELECT unnest(ARRAY[item, user_id]) n) l GROUP BY id) v ON v.id = u.id WHERE u.team = 7",
+        Map.of("max_rows", "10000"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no LIMIT moves below the row numbers of the sorted subquery",
+      withExceptions = AssertionError.class)
+  void passesALimitBelowASetReturningSelectListOverSortedRows() {
+    fetchesBoundedRows(
+        "SELECT id, array_agg(n) FROM (SELECT * FROM sales ORDER BY id) s, LATERAL (SELECT unnest(ARRAY[item, user_id]) n) l GROUP BY id ORDER BY id LIMIT 3",
+        Map.of("max_rows", "10000"));
+  }
+
   private static double estimateFetchedRows(String sql, Set<String> disabledRewrites) {
     return PlanFixtures.createPlanSpace(
             database, CATALOG, SessionSettings.createDefault("UTC"), sql, disabledRewrites)

@@ -95,6 +95,36 @@ class CasesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a grouping key is classified before constant folding",
+      withExceptions = AssertionError.class)
+  void foldedRollupKeyDoesNotReplaceAnEqualExpression() {
+    try (Fleet fleet =
+        CaseFleet.startFleet(PostgresVersions.SAME, CaseFile.readFiles(_ -> false))) {
+      assumeTrue(
+          fleet.getReference().queryLong("SHOW server_version_num") / 10_000 == 15,
+          "requires PostgreSQL 15");
+      compareScript(
+          fleet,
+          "SELECT 60 * 60 AS seconds, branch, sum(id) / (60 * 60) FROM orders GROUP BY ROLLUP (1, 2) HAVING sum(id) > 60 * 60;");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an outer column counts as a column of the grouping key",
+      withExceptions = AssertionError.class)
+  void outerRollupKeyDoesNotReplaceAnEqualExpression() {
+    assumeTrue(PostgresVersions.MIXED.isInstalled(), "PostgreSQL 18 is not installed");
+    try (Fleet fleet =
+        CaseFleet.startFleet(PostgresVersions.MIXED, CaseFile.readFiles(_ -> false))) {
+      compareScript(
+          fleet,
+          "SELECT x.* FROM orders o, LATERAL (SELECT o.id + 1 AS key, branch, count(*) * (o.id + 1) AS total FROM orders GROUP BY ROLLUP (1, 2)) x WHERE o.id < 4;");
+    }
+  }
+
+  @Test
   void joinsOnADisjunctionWithinTheTimeoutUnderEveryPlan() {
     try (Fleet fleet =
         CaseFleet.startFleet(PostgresVersions.SAME, CaseFile.readFiles(_ -> false))) {
@@ -129,10 +159,10 @@ class CasesTest {
                 "-- at b\nCREATE TABLE trips AS SELECT id AS origin, id + 1 AS destination FROM generate_series(1, 100000) id; ANALYZE trips"),
             List.of()));
     String script =
-        "SET statement_timeout = '4s'; SELECT count(*), sum(id) FROM trips LEFT JOIN sites ON id %s;";
+        "SET statement_timeout = '4s'; SELECT count(*), sum(id) FROM trips LEFT JOIN sites ON id ";
     try (Fleet fleet = CaseFleet.startFleet(PostgresVersions.SAME, files)) {
       assertThat(List.of("IN (origin, destination)", "= ANY (ARRAY[origin, destination])"))
-          .allSatisfy(condition -> compareScript(fleet, script.formatted(condition)));
+          .allSatisfy(condition -> compareScript(fleet, script + condition + ";"));
     }
   }
 
