@@ -1,7 +1,8 @@
 package io.crosswind.testbed.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.abort;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.HashMultiset;
@@ -179,16 +180,20 @@ class CasesTest {
     }
   }
 
-  /** A known issue: without rewrites it times out on some runs, which aborts this test. */
+  /** A known issue: without rewrites it times out on some runs. Only that aborts this test. */
   @Test
   void joinsOnAnArrayWithinTheTimeoutUnderEveryPlan() {
     try (Fleet fleet =
         CaseFleet.startFleet(PostgresVersions.SAME, CaseFile.readFiles(_ -> false))) {
-      assumeThatCode(() ->
+      Throwable failure =
+          catchThrowable(() ->
               compareScript(
                   fleet,
-                  "SET statement_timeout = '2s'; SELECT count(*) FROM orders o JOIN attributes a ON a.id = ANY (ARRAY[o.id, o.id + 1]); -- many plans"))
-          .doesNotThrowAnyException();
+                  "SET statement_timeout = '2s'; SELECT count(*) FROM orders o JOIN attributes a ON a.id = ANY (ARRAY[o.id, o.id + 1]); -- many plans"));
+      if (failure != null) {
+        assertThat(failure).message().containsPattern("unexpected lines \\[[^,]*ERROR:  57014]$");
+        abort(failure.getMessage());
+      }
     }
   }
 
