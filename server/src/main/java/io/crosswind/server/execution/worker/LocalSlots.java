@@ -21,7 +21,8 @@ public final class LocalSlots {
   LocalSlots(int coreCount, int maxStageCount) {
     int slotCount = Math.max(MIN_LONG_STAGE_COUNT, coreCount) * 4 / 3;
     connectionCount = Math.min(2 * slotCount, maxStageCount);
-    scheduler.setSlotLimit(slotCount);
+    // Only connections above the slot limit are kept for users with no running stage.
+    scheduler.setSlotLimit(Math.min(slotCount, connectionCount - 1));
     checkRunningStages();
   }
 

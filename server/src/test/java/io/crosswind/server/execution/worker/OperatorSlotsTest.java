@@ -80,6 +80,23 @@ class OperatorSlotsTest {
         });
   }
 
+  @Test
+  void oneUsersLongStagesLeaveASlotForAnotherUser() {
+    AtomicInteger startedCount = submitEndlessStages(8, 0.5);
+    await().atMost(Duration.ofMinutes(1)).until(() -> startedCount.get() >= 5);
+    await()
+        .during(Duration.ofSeconds(3))
+        .until(() -> {
+          slots.checkRunningStages();
+          return true;
+        });
+
+    var start = new CompletableFuture<Boolean>();
+    Thread.startVirtualThread(() -> runStage("bob", 0.5, () -> start.complete(true)));
+
+    await().atMost(Duration.ofSeconds(20)).until(start::isDone);
+  }
+
   private void runOutOfMemory() {
     var failure = new QueryException(SqlState.OUT_OF_MEMORY, "a window partition needs 200 MB");
     assertThatThrownBy(() ->
@@ -112,6 +129,10 @@ class OperatorSlotsTest {
   }
 
   private void runStage(double idleSeconds, Runnable action) {
+    runStage("ann", idleSeconds, action);
+  }
+
+  private void runStage(String user, double idleSeconds, Runnable action) {
     Stage stage =
         Stage.create(
             new Site.Node("n0", 0),
@@ -122,7 +143,7 @@ class OperatorSlotsTest {
     slots.runStage(
         stage,
         List.of(),
-        "ann",
+        user,
         () -> {},
         exclusiveStageCount::incrementAndGet,
         action,
