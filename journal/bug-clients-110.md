@@ -9,8 +9,8 @@
 **Fix.** Those casts are accepted, and the write checks their results as in [clients-103](bug-clients-103.md).
 That check had also missed casts of a temporary table's text column, which it took for the table's own conversion.
 
-**Open.** The refusal remains for a domain over an array with a length or precision, because the query omits that cast. As [documented](../docs/sources.md#tables), it also remains for other casts, which include those of several `VALUES` rows beside a subquery.
+**Open.** As [documented](../docs/sources.md#tables), the refusal remains for other casts, which include those of several `VALUES` rows beside a subquery.
 
-**Test.** `TemporaryTableTypesTest.insertSelectChecksItsAssignmentCasts`, which failed without the fix. `insertSelectAssignsToADomainOverAnArrayWithALength` is expected to fail.
+**Test.** `TemporaryTableTypesTest.insertSelectChecksItsAssignmentCasts`, which failed without the fix. `insertSelectAssignsToADomainOverAnArrayWithALength` passes since [clients-130](bug-clients-130.md).
 
 **Cost.** One more private transaction for each such column; not measured.

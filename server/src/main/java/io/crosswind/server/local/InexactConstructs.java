@@ -26,13 +26,12 @@ record InexactConstructs(Map<Long, String> domainNames, Set<Long> localeFunction
   /**
    * Only a cast to a domain has the field {@code coercionformat}. The group {@code assignment}
    * matches if it converts a whole column of an INSERT, or its elements. The write checks those
-   * values. A cast above an array modifier is still refused.
+   * values.
    */
   private static final Pattern DOMAIN_CAST_PATTERN =
       Pattern.compile(
-          "(?<arrayModifier> :resulttypmod \\d+ :resultcollid \\d+ :coerceformat 2 :location -?\\d+\\})?"
-              + " :resulttype (?<oid>\\d+) :resulttypmod -?\\d+ :resultcollid \\d+ :coercionformat "
-              + "(?=(?<assignment>2 :location -?\\d+\\}( :resulttype [^{}]* :coerceformat 2 :location -?\\d+\\})? :resno )?)");
+          " :resulttype (?<oid>\\d+) :resulttypmod -?\\d+ :resultcollid \\d+ :coercionformat "
+              + "(?=(?<assignment>2 :location -?\\d+\\}( :resulttype [^{}]* :coerc(e|ion)format 2 :location -?\\d+\\})* :resno )?)");
 
   private static final String DOMAINS_SQL =
       """
@@ -74,8 +73,7 @@ record InexactConstructs(Map<Long, String> domainNames, Set<Long> localeFunction
     if (!domainNames.isEmpty()) {
       for (Matcher cast = DOMAIN_CAST_PATTERN.matcher(tree.nodeText()); cast.find(); ) {
         String name = domainNames.get(Long.parseLong(cast.group("oid")));
-        if (name != null
-            && (cast.group("assignment") == null || cast.group("arrayModifier") != null)) {
+        if (name != null && cast.group("assignment") == null) {
           throw new QueryException(
               SqlState.FEATURE_NOT_SUPPORTED,
               ("cannot cast to domain %s, because only its source can check one of its constraints;"

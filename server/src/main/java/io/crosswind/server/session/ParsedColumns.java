@@ -80,7 +80,7 @@ final class ParsedColumns {
     switch (relation) {
       case Relation.TableFunction function -> {
         markStoredTexts(function);
-        if (Scalars.contains(function.item(), node -> isConversion(node) || isParsed(node))) {
+        if (isConversion(function.item()) || Scalars.contains(function.item(), this::isParsed)) {
           parsedVariables.addAll(columns);
         }
       }

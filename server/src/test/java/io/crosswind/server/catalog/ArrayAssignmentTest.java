@@ -38,6 +38,9 @@ class ArrayAssignmentTest {
         CREATE DOMAIN text_array AS text[]; CREATE DOMAIN boolean_array AS boolean[];
         CREATE TABLE items (word text, a codes, b padded_code, c bitmask, d required_codes,
           e required_array, f array_record, g text_array, h boolean_array);
+        CREATE FUNCTION is_tag(text) RETURNS boolean IMMUTABLE LANGUAGE sql AS $$SELECT $1 <> 'bad'$$;
+        CREATE DOMAIN tag AS text CHECK (is_tag(VALUE));
+        CREATE TABLE tagged_items AS SELECT '{a}'::tag[] AS tags, ARRAY[1] AS counts;
         INSERT INTO items (word, e) VALUES ('abc', '{}')
         """);
     node = new TestNode(directory.resolve("node"), server, List.of("a"), "");
@@ -62,6 +65,10 @@ class ArrayAssignmentTest {
           bitmask[]; ARRAY[%s]; B'101'; {101}; B'1'; 22026
           codes; array_agg(%s); word; {abc}; word || word; 22001
           required_code[]; ARRAY[%s]; word; {abc}; word || word; 22001
+          required_codes; ARRAY[%s]; word; {abc}; word || word; 22001
+          required_codes; ARRAY[%s]; word; {abc}; NULL; 23502
+          required_array; ARRAY[%s]; word; {abc}; word || word; 22001
+          required_array; %s; ARRAY[word]; {abc}; NULL::text[]; 23502
           varchar_array[]; ARRAY[ARRAY[%s]::text_array]; word; {"{abc}"}; word || word; 22001
           """)
   void insertStoresOnlyValidArrays(
@@ -92,6 +99,24 @@ class ArrayAssignmentTest {
     assertThatNoException()
         .isThrownBy(
             () -> insertRows("varchar_array[]", "SELECT ARRAY['{t}'::boolean_array] FROM a.items"));
+  }
+
+  @Test
+  void insertCopiesDomainValuesBesideAnUnrelatedConversion() throws SQLException {
+    String query = "SELECT x FROM a.tagged_items, unnest(%s, counts::bigint[]) u (x, y)";
+    assertThat(insertRows("tag", query.formatted("tags"))).containsExactly("a");
+    assertInsertFails("tag", query.formatted("counts::text::tag[]"), "0A000");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a write checks every field of a record that JSON may override",
+      withExceptions = AssertionError.class)
+  void insertCopiesAFieldThatJsonDoesNotOverride() {
+    assertThatNoException()
+        .isThrownBy(() ->
+            insertRows(
+                "tag[]", "SELECT r.tags FROM a.tagged_items i, jsonb_populate_record(i, '{}') r"));
   }
 
   private static void assertInsertFails(String columnType, String query, String expectedState) {

@@ -691,6 +691,7 @@ class TemporaryTableTypesTest {
       assertThat(
               List.of(
                   "SELECT deck FROM jsonb_to_record('{\"deck\": 0}') AS r (deck deck)",
+                  "SELECT 1, '{0}'::text::deck[]",
                   "(decks) SELECT '{0}'::text::deck[]"))
           .allSatisfy(query -> assertSqlState(statement, "INSERT INTO copy " + query, "23514"));
     }
@@ -776,9 +777,6 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the query lacks this cast, so the write cannot trace it",
-      withExceptions = AssertionError.class)
   void insertSelectAssignsToADomainOverAnArrayWithALength() throws SQLException {
     server.executeScript(
         "a", "CREATE DOMAIN codes AS varchar(3)[] NOT NULL; CREATE TABLE beacons (codes codes)");
