@@ -15,6 +15,6 @@ Those with their own file are bug-clients-lead-*.md and bug-K42.md. "Run" names 
 | `COPY FROM` removes a UTF-8 byte order mark also under `ENCODING 'LATIN1'`. | True, and unchanged. | Read only |
 | `DROP TABLE IF EXISTS` of a view succeeds. | It drops nothing, and sends a notice. | Read only |
 | A prepared statement parses its `timestamptz` literals again after `SET TimeZone`, and a cursor keeps the zone of its `DECLARE`. | PostgreSQL does the first after any invalidation of the plan, and the second for a materialized cursor. Unchanged. | Not run |
-| A temporary table named `text` breaks `CREATE TEMP TABLE AS`; `INSERT INTO t (a[2]) SELECT` is 42601. | Errors, each seen once. | Not tried |
+| A temporary table named `text` breaks `CREATE TEMP TABLE AS`. | An error, seen once. | Not tried |
 | One client received nothing for 90 s under faults. | No statement or node was recorded. | Not tried |
 | psql 15's inline `\copy ... FROM stdin CSV` fails on a node with PostgreSQL 18. | PostgreSQL 18 does the same: it reads the `\.` that this psql sends as data, and even stores it in a table of one text column. The text format works. | Run on both |

@@ -119,6 +119,14 @@ class ArrayAssignmentTest {
                 "tag[]", "SELECT r.tags FROM a.tagged_items i, jsonb_populate_record(i, '{}') r"));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a subscript in the column list of INSERT ... SELECT fails with 42601",
+      withExceptions = SQLException.class)
+  void insertAssignsAnElementOfItsTargetColumn() throws SQLException {
+    assertThat(insertRows("text[]", "(c[1]) SELECT word FROM a.items")).containsExactly("{abc}");
+  }
+
   private static void assertInsertFails(String columnType, String query, String expectedState) {
     assertThatThrownBy(() -> insertRows(columnType, query), query)
         .hasFieldOrPropertyWithValue("SQLState", expectedState);
