@@ -55,8 +55,8 @@ record Constraints(Catalog catalog) {
   }
 
   /**
-   * Returns the columns of the primary key if {@code relation} only filters and projects one table,
-   * and otherwise an empty list. A plan may not assume that they are unique.
+   * Returns the columns of the primary key if {@code relation} only filters, sorts and projects one
+   * table, and otherwise an empty list. A plan may not assume that they are unique.
    */
   List<Variable> findPrimaryKey(Relation relation) {
     List<Variable> key =
@@ -69,6 +69,7 @@ record Constraints(Catalog catalog) {
                     .toList()
                 : List.of();
           }
+          case Sort sort -> findPrimaryKey(sort.input());
           case Filter filter -> findPrimaryKey(filter.input());
           case Project project when !project.returnsSets() -> findPrimaryKey(project.input());
           default -> List.of();
