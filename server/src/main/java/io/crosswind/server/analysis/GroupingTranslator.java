@@ -12,15 +12,15 @@ import io.crosswind.planner.algebra.Relation.Values;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
-import io.crosswind.planner.algebra.Scalar.Constant;
-import io.crosswind.planner.algebra.Scalar.Parameter;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.algebra.Volatility;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -58,7 +58,7 @@ final class GroupingTranslator {
   }
 
   /** Each clause has its own key, because grouping sets tell equal expressions apart. */
-  void translateKeys() {
+  void translateKeys(Relation relation) {
     List<Map.Entry<TreeNode, Variable>> expressions = new ArrayList<>();
     for (TreeNode clause : scope.query.getNodes("groupClause")) {
       int reference = clause.getInt("tleSortGroupRef");
@@ -75,21 +75,33 @@ final class GroupingTranslator {
         key = scope.aggregateInputs.getLast().variable();
       }
       scope.groupKeys.put(reference, key);
-      // From version 18 on, a VAR stands for each expression that equals a key. If the key reads
-      // no column, PostgreSQL evaluates each use separately, and only the key's own target is NULL.
-      // Earlier versions do so only for constants and subqueries.
-      boolean isConstant =
-          value instanceof Constant
-              || value instanceof Parameter
-              || ((node.hasTag("VAR") || Scalars.hasSubquery(value))
-                  && Scalars.listVariables(value).isEmpty()
-                  && !Scalars.isVolatile(value)
-                  && !Scalars.returnsSet(value));
-      if (!isConstant) {
+      if (!isEvaluatedPerUse(node, value, relation)) {
         expressions.add(Map.entry(node, key));
       }
     }
     expressions.forEach(each -> scope.keyMatcher.addKey(each.getKey(), each.getValue()));
+  }
+
+  /**
+   * Returns whether PostgreSQL evaluates each expression that equals the key {@code node}
+   * separately, so that a grouping set makes only the key's own target NULL. From version 18 on, a
+   * VAR of this query level stands for the key, and this holds if it reads no column of {@code
+   * relation}. Earlier versions do so only for folded constants and subqueries.
+   */
+  private static boolean isEvaluatedPerUse(TreeNode node, Scalar value, Relation relation) {
+    boolean isLocalReference = node.hasTag("VAR") && node.getInt("varlevelsup") == 0;
+    return Collections.disjoint(Scalars.listVariables(value), relation.columns())
+        && !Scalars.isVolatile(value)
+        && !Scalars.returnsSet(value)
+        && (isLocalReference
+            || Scalars.hasSubquery(value)
+            || !Scalars.contains(value, GroupingTranslator::preventsConstantFolding));
+  }
+
+  private static boolean preventsConstantFolding(Scalar node) {
+    return node instanceof Variable
+        || Scalars.listRoutines(node).stream()
+            .anyMatch(routine -> routine.volatility() != Volatility.IMMUTABLE);
   }
 
   void setInput(Relation relation) {

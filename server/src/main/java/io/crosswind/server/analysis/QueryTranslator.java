@@ -87,7 +87,7 @@ final class QueryTranslator {
 
   private void translateTargets() {
     var grouping = new GroupingTranslator(translator, scope);
-    grouping.translateKeys();
+    grouping.translateKeys(relation);
     for (TreeNode target : targets) {
       Variable key = scope.groupKeys.get(target.getInt("ressortgroupref"));
       values.add(

@@ -96,9 +96,6 @@ class CasesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a grouping key is classified before constant folding",
-      withExceptions = AssertionError.class)
   void foldedRollupKeyDoesNotReplaceAnEqualExpression() {
     try (Fleet fleet =
         CaseFleet.startFleet(PostgresVersions.SAME, CaseFile.readFiles(_ -> false))) {
@@ -113,8 +110,21 @@ class CasesTest {
 
   @Test
   @ExpectedToFail(
-      value = "an outer column counts as a column of the grouping key",
+      value = "PostgreSQL 15 folds a stable SQL function after inlining it",
       withExceptions = AssertionError.class)
+  void inlinedRollupKeyDoesNotReplaceAnEqualExpression() {
+    try (Fleet fleet =
+        CaseFleet.startFleet(PostgresVersions.SAME, CaseFile.readFiles(_ -> false))) {
+      assumeTrue(
+          fleet.getReference().queryLong("SHOW server_version_num") / 10_000 == 15,
+          "requires PostgreSQL 15");
+      compareScript(
+          fleet,
+          "SELECT 'Q' || 1 AS quarter, branch, count(*) || ('Q' || 1) FROM orders GROUP BY ROLLUP (1, 2);");
+    }
+  }
+
+  @Test
   void outerRollupKeyDoesNotReplaceAnEqualExpression() {
     assumeTrue(PostgresVersions.MIXED.isInstalled(), "PostgreSQL 18 is not installed");
     try (Fleet fleet =
