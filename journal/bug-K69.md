@@ -37,6 +37,6 @@ Later runs had four cores, the first two rows shared with other work. CI's optio
 
 Seed 13 was traced again, with 14 stalls. One query was confined to a replica (bug-operations-lead-excluded-primary.md); with that fix, 13 stalls remained. Most were accepted seconds before all nodes were killed. In their 90 s, the restarted nodes had a leader for 3.6 s, of which cold processes spent 3 s before they resumed a query. Seed 11 also stalled again, before that fix.
 
-bug-repeated-quorum-outages.md has a later trace and a partial fix.
+bug-repeated-quorum-outages.md has a later trace and a partial fix. With it, on four cores, seed 11 still had 10 stalls in 951 acknowledged queries, and seed 12 no violation in 1,124.
 
 **Lead, not reproduced.** In one run of an independent test, a node answered no submission for about 20 s after its restart. It was not examined.

@@ -8,4 +8,4 @@
 
 **Fix.** `findPrimaryKey` looks below a sort, so the window is partitioned by the grouped primary key. With 2,000,000 rows, both queries take under 0.4 s on PostgreSQL 15 and 18. It applies only if the grouping keys contain the primary key.
 
-**Test.** The fixed case has no automated test. `FetchedRowsTest.passesJoinKeysBelowASetReturningSelectListOverSortedRows` and `passesALimitBelowASetReturningSelectListOverSortedRows`, which read a partitioned table, are still expected to fail.
+**Test.** The fixed case has no automated test: one on the fixture's table `users` still fetched all rows with the fix, for a cause that was not traced. `FetchedRowsTest.passesJoinKeysBelowASetReturningSelectListOverSortedRows` and `passesALimitBelowASetReturningSelectListOverSortedRows`, which read a partitioned table, are still expected to fail.

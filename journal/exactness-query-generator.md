@@ -126,3 +126,12 @@ None of 10,925 executions differed. The layout was single_node, on three shared 
 | 9202 | special_values | mixed | 600 | 600 | 3,000 |
 
 Seed 9203 (general, mixed) ran with the fixes of exactness-80, exactness-82, exactness-100 and seed 9100, and was interrupted after 2,876 executions. It counted 8 differences, as many as it had connections. The two that it printed are 08006 from the interruption.
+
+## New seeds on e160e27b
+None of 20,550 executions differed, in the single_node layout. Nor did 10,905 on seeds 9210 and 9211 at `2c4dc0cf`.
+
+| Seed | Generator | Versions | Queries | Compared | Executions |
+|---|---|---|---|---|---|
+| 9220 | general | same | 1,000 | 989 | 4,945 |
+| 9221 | special_values | mixed | 1,600 | 1,600 | 8,000 |
+| 9222 | preconditions | mixed | 1,550 | 1,521 | 7,605 |

@@ -12,3 +12,4 @@
 | A takeover adopts stages of another URL or locale | No. `AdoptableStages` compares each stage's assumptions. | Reading only |
 | Nodes differ in PostgreSQL, ICU or the C library | A wrong answer, fixed (bug-node-libraries.md). | `MixedConfigurationTest` |
 | A takeover without a `query` audit event; a configured table hides a saved view; `init` takes equal tables with an extra column for partitions | Not examined. | |
+| An uncommitted later term on a voter of 0.2.0 blocks elections while an upgraded voter is down; after a log reset, a restored schema cache outranks newer imports | Not examined. | |

@@ -98,8 +98,10 @@ final class GroupingTranslator {
             || !Scalars.contains(value, GroupingTranslator::preventsConstantFolding));
   }
 
+  /** A Boolean template may be a row comparison, which PostgreSQL does not fold. */
   private static boolean preventsConstantFolding(Scalar node) {
     return node instanceof Variable
+        || (node instanceof Scalar.Template && node.type().equals(Types.BOOLEAN))
         || Scalars.listRoutines(node).stream()
             .anyMatch(routine -> routine.volatility() != Volatility.IMMUTABLE);
   }

@@ -113,14 +113,53 @@ class CasesTest {
       value = "PostgreSQL 15 folds a stable SQL function after inlining it",
       withExceptions = AssertionError.class)
   void inlinedRollupKeyDoesNotReplaceAnEqualExpression() {
-    try (Fleet fleet =
-        CaseFleet.startFleet(PostgresVersions.SAME, CaseFile.readFiles(_ -> false))) {
+    compareOnNewFleet(
+        PostgresVersions.SAME,
+        15,
+        "SELECT 'Q' || 1 AS quarter, branch, count(*) || ('Q' || 1) FROM orders GROUP BY ROLLUP (1, 2);");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "columns in a branch that PostgreSQL removes count as read",
+      withExceptions = AssertionError.class)
+  void rollupKeyWithAnUnusedColumnDoesNotReplaceAnEqualExpression() {
+    compareOnNewFleet(
+        PostgresVersions.MIXED,
+        18,
+        "SELECT coalesce(1, id), count(*) * coalesce(1, id) FROM orders GROUP BY ROLLUP (1);");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PostgreSQL 15 evaluates each correlated subquery separately",
+      withExceptions = AssertionError.class)
+  void correlatedRollupKeyDoesNotReplaceAnEqualSubquery() {
+    compareOnNewFleet(
+        PostgresVersions.SAME,
+        15,
+        "SELECT coalesce((SELECT max(p.id) FROM orders p WHERE p.id = o.id), -1), count(*) FROM orders o WHERE id = 1 GROUP BY ROLLUP ((SELECT max(p.id) FROM orders p WHERE p.id = o.id));");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PostgreSQL 18 counts no rows for this total",
+      withExceptions = AssertionError.class)
+  void havingOnAnOuterRollupKeyMatchesPostgres() {
+    compareOnNewFleet(
+        PostgresVersions.MIXED,
+        18,
+        "SELECT x.* FROM orders c, LATERAL (SELECT c.id k, count(*) FROM orders o GROUP BY ROLLUP (1) HAVING c.id IS NULL) x WHERE c.id = 2;");
+  }
+
+  private static void compareOnNewFleet(
+      PostgresVersions versions, int majorVersion, String script) {
+    assumeTrue(versions.isInstalled(), "PostgreSQL 18 is not installed");
+    try (Fleet fleet = CaseFleet.startFleet(versions, CaseFile.readFiles(_ -> false))) {
       assumeTrue(
-          fleet.getReference().queryLong("SHOW server_version_num") / 10_000 == 15,
-          "requires PostgreSQL 15");
-      compareScript(
-          fleet,
-          "SELECT 'Q' || 1 AS quarter, branch, count(*) || ('Q' || 1) FROM orders GROUP BY ROLLUP (1, 2);");
+          fleet.getReference().queryLong("SHOW server_version_num") / 10_000 == majorVersion,
+          "requires PostgreSQL " + majorVersion);
+      compareScript(fleet, script);
     }
   }
 

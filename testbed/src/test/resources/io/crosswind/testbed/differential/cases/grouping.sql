@@ -74,3 +74,6 @@ SELECT (SELECT 0), k, count(*) + (SELECT 0) FROM people GROUP BY ROLLUP (1, 2);
 -- An outer column that is a key may also be a LIMIT or a frame offset.
 SELECT x.* FROM generate_series(1, 2) n, LATERAL (SELECT n, k FROM people GROUP BY 1, 2 ORDER BY 2 LIMIT n) x;
 SELECT x.* FROM generate_series(1, 2) n, LATERAL (SELECT n, k, sum(k) OVER (ORDER BY k ROWS n PRECEDING) FROM people GROUP BY 1, 2) x;
+
+-- PostgreSQL does not fold a row comparison of constants.
+SELECT ((1, 2) < (1, 3)) IS NULL, count(*) FROM people GROUP BY ROLLUP ((1, 2) < (1, 3));
