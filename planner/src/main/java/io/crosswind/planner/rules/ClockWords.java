@@ -14,6 +14,7 @@ import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.algebra.Volatility;
+import io.crosswind.planner.schema.QueryClock;
 import io.crosswind.planner.schema.ValueType;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -256,12 +257,14 @@ final class ClockWords {
   private static Scalar replaceWords(Scalar text, Constant now, boolean hasDate) {
     List<Scalar> operands = new ArrayList<>(List.of(text, now));
     String sql =
-        formatReplacement("(?)::text COLLATE \"C\"", "now", "?, 'YYYY-MM-DD HH24:MI:SS.USOF'");
+        formatReplacement("(?)::text COLLATE \"C\"", "now", QueryClock.formatLiteralSql("?"));
     if (hasDate) {
       for (Map.Entry<String, Integer> day : new TreeMap<>(DAY_OFFSETS).entrySet()) {
         operands.add(QueryBinder.castTime(now, Types.DATE));
         // PostgreSQL rejects a date with hyphens after a time of day.
-        sql = formatReplacement(sql, day.getKey(), "(?) + " + day.getValue() + ", 'YYYYMMDD'");
+        sql =
+            formatReplacement(
+                sql, day.getKey(), "to_char((?) + " + day.getValue() + ", 'YYYYMMDD')");
       }
     }
     boolean isRepeatable =
@@ -283,8 +286,7 @@ final class ClockWords {
         Types.TEXT);
   }
 
-  private static String formatReplacement(String textSql, String word, String argumentsSql) {
-    return "regexp_replace(%s, '[[:<:]]%s[[:>:]]', to_char(%s), 'gi')"
-        .formatted(textSql, word, argumentsSql);
+  private static String formatReplacement(String textSql, String word, String valueSql) {
+    return "regexp_replace(%s, '[[:<:]]%s[[:>:]]', %s, 'gi')".formatted(textSql, word, valueSql);
   }
 }

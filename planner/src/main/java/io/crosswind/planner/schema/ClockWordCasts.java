@@ -97,20 +97,20 @@ final class ClockWordCasts {
 
   private static String formatOperand(String operandSql, String instantSql, boolean hasDate) {
     String sql = "CAST(%s AS pg_catalog.text) COLLATE pg_catalog.\"C\"".formatted(operandSql);
-    sql = formatReplacement(sql, "now", instantSql, "YYYY-MM-DD HH24:MI:SS.USOF");
+    sql = formatReplacement(sql, "now", QueryClock.formatLiteralSql(instantSql));
     if (hasDate) {
-      String datePrefix = "pg_catalog.date_pli(CAST(" + instantSql + " AS pg_catalog.date), ";
       // PostgreSQL rejects a date with hyphens after a time of day.
-      sql = formatReplacement(sql, "today", datePrefix + "0)", "YYYYMMDD");
-      sql = formatReplacement(sql, "tomorrow", datePrefix + "1)", "YYYYMMDD");
-      sql = formatReplacement(sql, "yesterday", datePrefix + "-1)", "YYYYMMDD");
+      String dateSql =
+          "pg_catalog.to_char(pg_catalog.date_pli(CAST(%s AS pg_catalog.date), %d), 'YYYYMMDD')";
+      sql = formatReplacement(sql, "today", dateSql.formatted(instantSql, 0));
+      sql = formatReplacement(sql, "tomorrow", dateSql.formatted(instantSql, 1));
+      sql = formatReplacement(sql, "yesterday", dateSql.formatted(instantSql, -1));
     }
     return "(" + sql + ")";
   }
 
-  private static String formatReplacement(
-      String textSql, String word, String valueSql, String format) {
-    return "pg_catalog.regexp_replace(%s, '[[:<:]]%s[[:>:]]', pg_catalog.to_char(%s, '%s'), 'gi')"
-        .formatted(textSql, word, valueSql, format);
+  private static String formatReplacement(String textSql, String word, String valueSql) {
+    return "pg_catalog.regexp_replace(%s, '[[:<:]]%s[[:>:]]', %s, 'gi')"
+        .formatted(textSql, word, valueSql);
   }
 }

@@ -78,6 +78,16 @@ public final class QueryClock {
     return ClockWordCasts.bindCasts(sql, formatInstant(now));
   }
 
+  /**
+   * Returns SQL for a text of the timestamptz {@code instantSql}, in the session's time zone, that
+   * every date and time type accepts. A numeric offset is limited to 15:59, so the text names a
+   * POSIX zone, whose sign is the opposite.
+   */
+  public static String formatLiteralSql(String instantSql) {
+    return "pg_catalog.translate(pg_catalog.to_char(%s, 'YYYY/MM/DD HH24:MI:SS.US \"ZONE\"OF'), '+-/', '-+-')"
+        .formatted(instantSql);
+  }
+
   private static String formatInstant(Instant now) {
     return "CAST('" + now + "' AS pg_catalog.timestamptz)";
   }

@@ -3,6 +3,7 @@ package io.crosswind.server.session;
 import com.google.common.base.Ascii;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.schema.QueryClock;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.lexer.SqlLexer;
@@ -105,11 +106,10 @@ record RelativeDays(LocalDatabase database, SessionSettings settings, Instant su
     return LocalDate.parse(time.substring(0, time.indexOf(' ')));
   }
 
-  /** Returns text in the session's time zone that every date and time type accepts. */
   private String formatTime(Instant time) {
     return executeCommand(
             Command.of(
-                "SELECT pg_catalog.to_char($1::pg_catalog.timestamptz, 'YYYY-MM-DD HH24:MI:SS.USTZH:TZM')",
+                "SELECT " + QueryClock.formatLiteralSql("$1::pg_catalog.timestamptz"),
                 time.toString()))
         .getFirstRow()
         .getString(0);

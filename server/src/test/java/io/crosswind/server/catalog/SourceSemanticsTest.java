@@ -1,6 +1,7 @@
 package io.crosswind.server.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.crosswind.server.node.TestCluster;
@@ -505,6 +506,27 @@ class SourceSemanticsTest {
         "CREATE TABLE timers AS SELECT 'now' AS word; CREATE VIEW timer_words WITH (security_barrier) AS SELECT word, now() AS at FROM timers");
     node.awaitTable("a.timer_words");
     assertThat(node.query("SELECT word::timestamptz = at FROM a.timer_words")).isEqualTo("t");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a stage prints an offset that the next stage's PostgreSQL cannot parse",
+      withExceptions = AssertionError.class)
+  void timestampPassesBetweenStagesInAZoneWithAnOffsetOf16Hours() throws SQLException {
+    server.executeScript(
+        "a", "CREATE TABLE departures AS SELECT timestamptz '2020-01-02 20:00+00' AS at");
+    node.awaitTable("a.departures");
+    // TM makes the format depend on the locale, so only a node evaluates it.
+    String sql = "SELECT to_char(at, 'TMDy HH24') FROM a.departures";
+    try (Connection connection = node.connect("preferQueryMode=simple");
+        var statement = connection.createStatement()) {
+      statement.execute("SET TimeZone = 'ZONE+15'");
+      assertThat(TestCluster.queryRows(connection, sql)).containsExactly("Thu 05");
+      statement.execute("SET TimeZone = 'ZONE+16'");
+      assertThatCode(
+              () -> assertThat(TestCluster.queryRows(connection, sql)).containsExactly("Thu 04"))
+          .doesNotThrowAnyException();
+    }
   }
 
   @Test

@@ -18,8 +18,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalTime;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.List;
@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks saved views while nodes stop and start. */
@@ -483,8 +484,10 @@ class ViewRecoveryTest {
     TestPostgres.waitUntil(() -> cluster.runQuery(0, "TABLE sales.spans").equals("{[1,3)}"));
   }
 
-  @Test
-  void takeoverAfterMidnightKeepsRelativeDays() throws Exception {
+  /** With 24 more hours, the zone's offset exceeds a literal's limit at any time of day. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 24})
+  void takeoverAfterMidnightKeepsRelativeDays(int extraOffsetHours) throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(3);
         var coordinator = new ApiClient(cluster, 2, "root", "");
         var survivor = new ApiClient(cluster, 0, "root", "");
@@ -494,8 +497,9 @@ class ViewRecoveryTest {
           () -> describeOutcome(cluster, "EXPLAIN TABLE sales.gated").contains("gated"));
       TestPostgres.waitUntil(() -> coordinator.getPath("/v1/tables").body().contains("gated"));
       Instant midnight = Instant.now().plusSeconds(65).truncatedTo(ChronoUnit.MINUTES);
+      LocalTime utcTime = LocalTime.ofInstant(midnight, ZoneOffset.UTC);
       String timeZone =
-          "ZONE+" + DateTimeFormatter.ISO_LOCAL_TIME.format(midnight.atZone(ZoneOffset.UTC));
+          "ZONE+%02d:%02d:00".formatted(utcTime.getHour() + extraOffsetHours, utcTime.getMinute());
       String sql =
           "SELECT concat_ws(' ', 'today', n, 'Today'::date - current_date, $1::date - current_date,"
               + " lower('[yesterday,)'::daterange) - current_date, $2::varchar,"

@@ -126,3 +126,15 @@ SELECT count(*) FILTER (WHERE current_date = ((SELECT 'today') || ' 10:00')::tim
 SELECT (SELECT word FROM stored_words WHERE id = 1)::date - current_date + id, count(*) FROM other GROUP BY 1;
 SELECT o.id, s.id FROM other o LEFT JOIN stored_words s ON s.id = o.id + ((SELECT word FROM stored_words WHERE id = 1)::date - current_date);
 SELECT id, CASE WHEN id < 0 THEN (SELECT word FROM stored_words)::date END, (SELECT word FROM stored_words WHERE id < 0)::date FROM other;
+
+-- A zone may be further west of UTC than the numeric offset of a literal.
+SET TimeZone = 'ZONE+16:18';
+SET DateStyle = 'German';
+SELECT id, word::timestamptz = now(), word::timestamp = localtimestamp, word::date = current_date FROM stored_words;
+SELECT word::time = localtime, word::timetz = current_time, lower(('[' || word || ',)')::tstzrange) = now() FROM stored_words WHERE id = 1;
+SELECT x.at = localtime, y.due_at - current_date FROM nested_words x, nested_words y;
+
+-- It may be as far east.
+SET TimeZone = 'ZONE-40';
+SELECT id, word::timestamptz = now(), word::timestamp = localtimestamp, word::date = current_date FROM stored_words;
+SELECT x.at = localtime, y.due_at - current_date FROM nested_words x, nested_words y;
