@@ -419,6 +419,7 @@ public final class CatalogService implements AutoCloseable {
                 name,
                 gateway,
                 () -> config,
+                membership::getLogId,
                 () -> membership.getGatewayEpoch(name),
                 () -> callReplicas(name, ImportRequest::new, SourceSchema.class),
                 (declaration, table) ->

@@ -56,6 +56,7 @@ final class SourceWatcher implements AutoCloseable {
   private final String source;
   private final SourceGateway gateway;
   private final Supplier<ClusterConfig> config;
+  private final LongSupplier logId;
   private final LongSupplier gatewayEpoch;
   private final Supplier<Optional<SourceSchema>> replicaImporter;
   private final BiFunction<PartitionDeclaration, SourceTable, Optional<PartitionCheck>>
@@ -96,6 +97,7 @@ final class SourceWatcher implements AutoCloseable {
       String source,
       SourceGateway gateway,
       Supplier<ClusterConfig> config,
+      LongSupplier logId,
       LongSupplier gatewayEpoch,
       Supplier<Optional<SourceSchema>> replicaImporter,
       BiFunction<PartitionDeclaration, SourceTable, Optional<PartitionCheck>> replicaChecker,
@@ -103,6 +105,7 @@ final class SourceWatcher implements AutoCloseable {
     this.source = source;
     this.gateway = gateway;
     this.config = config;
+    this.logId = logId;
     this.gatewayEpoch = gatewayEpoch;
     this.replicaImporter = replicaImporter;
     this.replicaChecker = replicaChecker;
@@ -151,7 +154,8 @@ final class SourceWatcher implements AutoCloseable {
       synchronized (importLock) {
         states.reversed().forEach(this::recoverState);
         if (schema != null) {
-          // Epochs restart with a new query log, so an earlier import can have a higher number.
+          // If the clock was wrong when a query log was created, an earlier import can have a
+          // higher number.
           updateSchema(false);
           publishState();
         }
@@ -263,7 +267,10 @@ final class SourceWatcher implements AutoCloseable {
 
   private void recordImport(SourceSchema imported) {
     if (!hasImported || !imported.equals(schema)) {
-      importNumber = Math.max(importNumber + 1, gatewayEpoch.getAsLong() * IMPORTS_PER_EPOCH);
+      // Epochs restart with a new query log, whose ID is higher by about 60 epochs for each second.
+      long firstNumberOfEpoch =
+          Math.max(0, logId.getAsLong()) + gatewayEpoch.getAsLong() * IMPORTS_PER_EPOCH;
+      importNumber = Math.max(importNumber + 1, firstNumberOfEpoch);
     }
     hasImported = true;
     schema = imported;

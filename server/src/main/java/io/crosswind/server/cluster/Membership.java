@@ -45,7 +45,10 @@ public interface Membership {
   /** Returns the gateway of a primary or replica; empty while it has no live one. */
   Optional<String> findGateway(String server);
 
-  /** Returns the random ID of the cluster's query log. It is 0 only while no gateway is known. */
+  /**
+   * Returns the ID of the cluster's query log. It is 0 only while no gateway is known. A positive
+   * ID increases with the log's creation time.
+   */
   default long getLogId() {
     return 0;
   }

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.batch.SpoolFactory;
+import io.crosswind.server.cluster.raft.LogPosition;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.exchange.TcpExchange;
@@ -26,7 +27,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReturningGatewayTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+  private static final long LOG_CREATION_MILLIS = 1_800_000_000_000L;
+
   @TempDir Path directory;
+  private long logId = LogPosition.createLogId(LOG_CREATION_MILLIS);
   private final List<AutoCloseable> resources = new ArrayList<>();
 
   @AfterEach
@@ -61,13 +65,36 @@ class ReturningGatewayTest {
       services.forEach(ReturningGatewayTest::awaitSourceError);
       services.forEach(service -> awaitTable(service, "added"));
 
-      // The epochs of a new query log are lower, but its imports are later.
+      // A new query log has lower epochs, and a lower ID if the clock was set back.
       stopNodes();
+      logId = LogPosition.createLogId(LOG_CREATION_MILLIS - 60_000);
       server.executeScript("a", "CREATE TABLE latest (id int)");
       config = createConfig(server, "a");
       CatalogService peer = startNode(config, "n1", "n0", 1);
       startNode(config, "n0", "n0", 1);
       awaitTable(peer, "latest");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n0", "n1"})
+  void keepsTheImportOfANewQueryLogBesideACacheOfTheOldLog(
+      String gatewayNode, @TempDir Path serverDirectory) throws Exception {
+    try (var server = new TestPostgres(serverDirectory)) {
+      server.executeScript("postgres", "CREATE DATABASE a");
+      server.executeScript("a", "CREATE TABLE original (id int)");
+      awaitTable(startNode(createConfig(server, "a"), "n0", "n0", 1_000), "original");
+      stopNodes();
+      logId = LogPosition.createLogId(LOG_CREATION_MILLIS + 60_000);
+      server.executeScript("a", "CREATE TABLE added (id int)");
+      awaitTable(startNode(createConfig(server, "a"), "n1", "n1", 1), "added");
+      stopNodes();
+
+      ClusterConfig config = createConfig(server, "missing");
+      List<CatalogService> services =
+          List.of(startNode(config, "n1", gatewayNode, 2), startNode(config, "n0", gatewayNode, 2));
+      services.forEach(ReturningGatewayTest::awaitSourceError);
+      services.forEach(service -> awaitTable(service, "added"));
     }
   }
 
@@ -94,7 +121,7 @@ class ReturningGatewayTest {
 
   private CatalogService startNode(
       ClusterConfig config, String node, String gatewayNode, long epoch) {
-    var membership = new FakeMembership(config, node, gatewayNode, epoch);
+    var membership = new FakeMembership(config, node, gatewayNode, epoch, logId);
     var exchange = new TcpExchange(config, node);
     var gateway =
         new SourceGateway(

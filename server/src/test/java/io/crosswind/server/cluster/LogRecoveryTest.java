@@ -2,12 +2,14 @@ package io.crosswind.server.cluster;
 
 import static io.crosswind.server.cluster.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Bytes;
 import com.google.common.reflect.Reflection;
+import io.crosswind.server.IntermittentFailure;
 import io.crosswind.server.cluster.raft.ElectionPolicy;
 import io.crosswind.server.cluster.raft.LogPosition;
 import io.crosswind.server.cluster.raft.RaftVoter;
@@ -307,6 +309,43 @@ class LogRecoveryTest {
 
   @Test
   void keepsTheUpgradedLogIfALateVoterHasAnUncommittedEntryOfALaterTerm() throws IOException {
+    upgradeWithoutVoterOfLaterTerm();
+    restoreBackups("n1");
+
+    startNodes("n1", "n2", "n0");
+    assertSaved("upgraded", VOTERS);
+  }
+
+  @Test
+  @IntermittentFailure("an uncommitted entry of a later term is indistinguishable from a downgrade")
+  void electsALeaderWithALateVoterOfALaterTermWhileAnUpgradedVoterIsDown() throws IOException {
+    upgradeWithoutVoterOfLaterTerm();
+
+    startNodes("n0", "n2");
+    waitUntil(() -> getMembership("n2").isVoterRunning("n0"));
+    assertThatNoException()
+        .isThrownBy(() ->
+            await()
+                .atMost(Duration.ofSeconds(15))
+                .until(() -> getMembership("n2").findLeader().isPresent()));
+  }
+
+  @Test
+  void derivesTheIdOfANewLogFromItsCreationTime() throws IOException {
+    long startMillis = System.currentTimeMillis();
+    long toleranceMillis = Duration.ofDays(1).toMillis();
+    startCluster(3);
+    waitUntil(() -> getMembership("n0").getLogId() != 0);
+    assertThat(getMembership("n0").getLogId())
+        .isBetween(
+            LogPosition.createLogId(startMillis - toleranceMillis),
+            LogPosition.createLogId(startMillis + toleranceMillis));
+  }
+
+  /**
+   * Leaves stopped voters: n0 has an uncommitted entry, and n1 a backup from before the upgrade.
+   */
+  private void upgradeWithoutVoterOfLaterTerm() throws IOException {
     startCluster(3);
     saveOnAllVoters("old");
     crashNodes(VOTERS);
@@ -326,10 +365,6 @@ class LogRecoveryTest {
     startNodes("n1", "n2");
     saveQuery("n2", "upgraded", "SELECT 1");
     stopNodes("n1", "n2");
-    restoreBackups("n1");
-
-    startNodes("n1", "n2", "n0");
-    assertSaved("upgraded", VOTERS);
   }
 
   @Test

@@ -12,8 +12,16 @@ public final class FakeMembership implements Membership {
   private final String localNode;
   private final String gateway;
   private final long epoch;
+  private final long logId;
 
+  /** Each test configuration has its own ports, and stands for one cluster. */
   public FakeMembership(ClusterConfig config, String localNode, String gateway, long epoch) {
+    this(config, localNode, gateway, epoch, config.getNode("n0").httpPort());
+  }
+
+  public FakeMembership(
+      ClusterConfig config, String localNode, String gateway, long epoch, long logId) {
+    this.logId = logId;
     this.config = config;
     this.localNode = localNode;
     this.gateway = gateway;
@@ -65,10 +73,9 @@ public final class FakeMembership implements Membership {
     return Optional.of(gateway);
   }
 
-  /** Each test configuration has its own ports, and stands for one cluster. */
   @Override
   public long getLogId() {
-    return config.getNode("n0").httpPort();
+    return logId;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.crosswind.server.cluster.raft;
 
+import java.security.SecureRandom;
 import java.util.Comparator;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,13 @@ public record LogPosition(long logId, long term, long index) {
   public static final LogPosition NONE = new LogPosition(0, 0, -1);
   public static final Comparator<LogPosition> ORDER =
       Comparator.comparingLong(LogPosition::term).thenComparingLong(LogPosition::index);
+
+  private static final long IDS_PER_MILLISECOND = 1 << 20;
+
+  /** Returns a random positive log ID that exceeds those of any lower {@code epochMillis}. */
+  public static long createLogId(long epochMillis) {
+    return epochMillis * IDS_PER_MILLISECOND + new SecureRandom().nextLong(1, IDS_PER_MILLISECOND);
+  }
 
   /** A null {@code entry}, or one of term 0, is the position of an empty log. */
   static LogPosition of(long logId, @Nullable TermIndex entry) {

@@ -4,7 +4,6 @@ import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.exchange.Exchange;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -171,7 +170,7 @@ public final class RaftVoter {
     if (stored.lastEntry() == null) {
       directory.setIncomplete(foundingVoters.isEmpty());
     }
-    long randomId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+    long randomId = LogPosition.createLogId(System.currentTimeMillis());
     Parameters parameters = new Parameters();
     parameters.put(ExchangeRpcType.TRANSPORT_PARAMETER, transport, RaftTransport.class);
     RatisStateMachine stateMachine =

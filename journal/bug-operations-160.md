@@ -1,0 +1,15 @@
+# operations-160: after a reset of the query log, a restored schema cache replaced newer imports
+
+**Found by** a developer, from a lead of the operations tests.
+
+**How it showed.** Every node lost its disk, and a source dropped a partition's constraint. While that source was down, one node was restored from a backup that predated the reset. It and a second node then had the old schema: they skipped the partition and counted 1 row of 2. Without the reset, the query failed with 08001.
+
+**Cause.** [Import numbers](bug-operations-100.md) derive from gateway epochs, which restart with a new log.
+
+**Fix.** A new log's ID has its creation time in the upper bits, and import numbers start at that ID. No format changes.
+
+**Limits.** The order of two logs relies on the wall clocks at their creation. If the later clock was set back before the earlier creation, the old cache still wins until its source is reached.
+
+**Test.** `ReturningGatewayTest.keepsTheImportOfANewQueryLogBesideACacheOfTheOldLog` and `LogRecoveryTest.derivesTheIdOfANewLogFromItsCreationTime`, which failed without the fix.
+
+**Cost.** The IDs of two logs from the same millisecond differ only in 20 random bits.
