@@ -87,6 +87,7 @@ public final class EnumLabelBindings {
   static void checkLabels(ViewDefinition view, Catalog catalog) {
     checkLabels(view.enumLabels(), catalog, "replace the view");
     AttributeBindings.checkAttributeIds(view.typeBindings(), catalog, "replace the view");
+    AttributeBindings.checkRowConstants(view, catalog);
   }
 
   /**

@@ -110,6 +110,7 @@ final class SchemaInstaller {
       if (hasSameTables
           && view != null
           && view.definition().equals(definition)
+          && AttributeBindings.findRedefinedRowType(definition, catalog).isEmpty()
           && Stream.concat(
                   view.query().relations().stream().map(NamedRelation::name),
                   inputViewNames.getOrDefault(name, List.of()).stream())

@@ -14,6 +14,7 @@ import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.query.TypeBinding;
 import io.crosswind.server.query.ViewDefinition;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -219,15 +220,23 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
   ViewDefinition readDefinition(
       String name, String deparsedSql, ViewDefinition.@Nullable Origin origin, Catalog catalog) {
     String quotedName = SqlText.quoteTableName(qualifyName(name));
+    List<ViewDefinition.Input> inputs = readInputs(name);
+    List<TypeBinding> bindings =
+        new ArrayList<>(TypeBindings.readViewBindings(this, name, deparsedSql, catalog));
+    // A migrated view has no origin. Its catalog may have the hashes that an earlier version
+    // cached.
+    if (origin != null) {
+      bindings.addAll(AttributeBindings.listRowConstantBindings(deparsedSql, inputs, catalog));
+    }
     return new ViewDefinition(
         name,
         deparsedSql,
-        readInputs(name),
+        inputs,
         null,
         EnumLabelBindings.readViewLabels(this, quotedName, deparsedSql, catalog),
         origin,
         AttributeBindings.readViewAttributes(connection::executePipeline, quotedName),
-        TypeBindings.readViewBindings(this, name, deparsedSql, catalog));
+        List.copyOf(bindings));
   }
 
   /**
@@ -254,7 +263,7 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
             "the columns of %s have changed; replace the view".formatted(table));
       }
       List<String> recordedNames = new ArrayList<>(input.columns());
-      if (!mayHaveAliasList(typedSql) && !hasRowConstant(typedSql, input.name())) {
+      if (!mayHaveAliasList(typedSql) && listRowCastOperands(typedSql, input.name()).isEmpty()) {
         recordedNames.sort(Comparator.comparingInt(listNames(columns)::indexOf));
         // A column can be added only at the end, but a renamed one keeps its position.
         List<InputColumn> reordered =
@@ -413,15 +422,20 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
                 && (tokens.get(index - 2).matches(")") || isName.test(tokens.get(index - 2))));
   }
 
-  /** Returns whether {@code sql} casts anything but a whole row to the type of {@code table}. */
-  private static boolean hasRowConstant(String sql, TableName table) {
+  /**
+   * Returns the last token of each operand, other than a whole row, that the deparsed {@code sql}
+   * casts to the type of {@code table}.
+   */
+  static List<SqlToken> listRowCastOperands(String sql, TableName table) {
     List<SqlToken> tokens = SqlLexer.tokenizeSql(sql);
     return IntStream.range(5, tokens.size())
-        .anyMatch(index ->
+        .filter(index ->
             tokens.get(index).value().equals(table.name())
                 && tokens.get(index - 2).value().equals(table.schema())
                 && tokens.get(index - 3).matches(":")
-                && !tokens.get(index - 5).matches("*"));
+                && !tokens.get(index - 5).matches("*"))
+        .mapToObj(index -> tokens.get(index - 5))
+        .toList();
   }
 
   /**
