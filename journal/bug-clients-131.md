@@ -10,6 +10,6 @@
 
 **Open.** The fields that `jsonb_populate_record` copies from its first argument are still checked, because the data decides which ones the JSON overrides. Undoing the earlier fix would store invalid values.
 
-**Test.** `ArrayAssignmentTest.insertCopiesDomainValuesBesideAnUnrelatedConversion`. `insertCopiesAFieldThatJsonDoesNotOverride` is expected to fail.
+**Test.** `ArrayAssignmentTest.insertCopiesDomainValuesBesideAnUnrelatedConversion`, which fails without the fix. `insertCopiesAFieldThatJsonDoesNotOverride` is expected to fail.
 
 **Cost.** None.

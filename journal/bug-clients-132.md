@@ -8,6 +8,6 @@
 
 **Fix.** It accepts any chain of implicit array and domain casts. The write checks the result.
 
-**Test.** The `required_codes` cases of `ArrayAssignmentTest.insertStoresOnlyValidArrays`.
+**Test.** The `required_codes` and `required_array` cases of `ArrayAssignmentTest.insertStoresOnlyValidArrays`. All four fail without the fix.
 
 **Cost.** None.

@@ -8,4 +8,8 @@
 
 **Fix.** `findPrimaryKey` looks below a sort, so the window is partitioned by the grouped primary key. With 2,000,000 rows, both queries take under 0.4 s on PostgreSQL 15 and 18. It applies only if the grouping keys contain the primary key.
 
-**Test.** The fixed case has no automated test: one on the fixture's table `users` still fetched all rows with the fix, for a cause that was not traced. `FetchedRowsTest.passesJoinKeysBelowASetReturningSelectListOverSortedRows` and `passesALimitBelowASetReturningSelectListOverSortedRows`, which read a partitioned table, are still expected to fail.
+**Open.** No key passes if the table has no primary key. A limit does not pass for a partitioned table, even with a key in each partition.
+
+**Test.** The case of `key_transfer.plan` with `unnest` over the sorted table `notes` fails without the fix. An earlier attempt on `users` fetched all rows with the fix,
+because `PlanFixtures` gives a primary key only to partitioned tables with a column `key`. With a key on `id`, a join to `users` passes its keys too.
+`FetchedRowsTest.passesJoinKeysBelowASetReturningSelectListOverSortedRows` and `passesALimitBelowASetReturningSelectListOverSortedRows` read `sales`, which has no primary key, and are expected to fail.
