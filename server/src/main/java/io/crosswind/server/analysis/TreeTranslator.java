@@ -112,7 +112,9 @@ public final class TreeTranslator {
     var translator = new TreeTranslator(catalog, schema, reader, clockLiterals);
     Relation relation;
     try {
-      relation = translator.translateQuery((TreeNode) requireNonNull(query), null);
+      relation =
+          translator.translateQuery(
+              InsertTargets.removeAssignments((TreeNode) requireNonNull(query)), null);
     } catch (StackOverflowError _) {
       // Only the threads that analyze clients' queries have a stack for the full depth.
       throw new QueryException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");

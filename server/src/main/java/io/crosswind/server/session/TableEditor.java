@@ -303,7 +303,9 @@ record TableEditor(
       String conflictClause,
       UnaryOperator<String> clockBinder) {
     boolean computesValues =
-        !conflictClause.isBlank() || insert.inputTypes().size() < table.columns().size();
+        !conflictClause.isBlank()
+            || insert.inputTypes().size() < table.columns().size()
+            || WriteParser.hasPartialAssignment(insert.prefix());
     return retryOnTypeChange(() ->
         changeRows(
             table,

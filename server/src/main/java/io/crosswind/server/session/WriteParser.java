@@ -319,7 +319,9 @@ final class WriteParser {
         && sourceTokens.stream().noneMatch(WriteParser::isRoleFunction)) {
       return new Statement.ChangeTable("INSERT", table, text);
     }
-    var _ = parseColumns(columns);
+    if (columns != null) {
+      checkSubscripts(SqlLexer.tokenizeSql(columns.sql()));
+    }
     if (conflictTokens.stream().anyMatch(token -> token.matches("$"))) {
       throw new QueryException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -332,6 +334,32 @@ final class WriteParser {
         text.sql().substring(0, sourceStart),
         text.getSubstring(0, sourceEnd),
         text.sql().substring(sourceEnd));
+  }
+
+  /** The write evaluates the subscripts, without the query's parameters, clock and checks. */
+  private static void checkSubscripts(List<SqlToken> columnTokens) {
+    boolean isInSubscript = false;
+    for (SqlToken token : columnTokens) {
+      if (token.matches("]")) {
+        isInSubscript = false;
+      } else if (!isInSubscript) {
+        isInSubscript = token.matches("[");
+      } else if (token.kind() != SqlToken.Kind.NUMBER
+          && token.kind() != SqlToken.Kind.STRING
+          && !token.matches("-")
+          && !token.matches(":")) {
+        throw new QueryException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "a subscript in the column list of an INSERT with a query must be a literal");
+      }
+    }
+  }
+
+  /** Returns whether the column list in {@code insertPrefix} has an element or field. */
+  static boolean hasPartialAssignment(String insertPrefix) {
+    return SqlLexer.tokenizeSql(insertPrefix).stream()
+        .dropWhile(token -> !token.matches("("))
+        .anyMatch(token -> token.matches("[") || token.matches("."));
   }
 
   /** Returns the index of ON CONFLICT, or the number of tokens if there is none. */

@@ -9,6 +9,7 @@ import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -41,6 +42,8 @@ class ArrayAssignmentTest {
         CREATE FUNCTION is_tag(text) RETURNS boolean IMMUTABLE LANGUAGE sql AS $$SELECT $1 <> 'bad'$$;
         CREATE DOMAIN tag AS text CHECK (is_tag(VALUE));
         CREATE TABLE tagged_items AS SELECT '{a}'::tag[] AS tags, ARRAY[1] AS counts;
+        CREATE DOMAIN single_word AS text[] CHECK (VALUE[1] IS NOT NULL);
+        CREATE TABLE words (word single_word);
         INSERT INTO items (word, e) VALUES ('abc', '{}')
         """);
     node = new TestNode(directory.resolve("node"), server, List.of("a"), "");
@@ -119,12 +122,76 @@ class ArrayAssignmentTest {
                 "tag[]", "SELECT r.tags FROM a.tagged_items i, jsonb_populate_record(i, '{}') r"));
   }
 
+  /**
+   * {@code expectedOutcome} has the stored values or a SQLSTATE, and is checked at the source too.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          text[]; (c[1]) SELECT word FROM %s; {abc}
+          text[]; (c[3], c[-1]) SELECT word, 'x' FROM %s; [-1:3]={x,NULL,NULL,NULL,abc}
+          text[]; (c[1][2]) SELECT length(word) FROM %s; [1:1][2:2]={{3}}
+          text[]; (c[2:3]) SELECT ARRAY[word, NULL] FROM %s; [2:3]={abc,NULL}
+          text[]; (c[1]) VALUES ((SELECT word FROM %s)), ('x'); {abc} {x}
+          text[]; (c[1], c) SELECT word, NULL FROM %s; 42701
+          text[]; (c.f) SELECT word FROM %s; 42804
+          text[]; (c[1) SELECT word FROM %s; 42601
+          int[]; (c[1]) SELECT length(word) / 2.0 FROM %s; {2}
+          jsonb; (c['a']['b']) SELECT to_jsonb(word) FROM %s; {"a": {"b": "abc"}}
+          varchar(4)[]; (c[1]) SELECT word || word FROM %s; 22001
+          varchar(4)[]; (c[1:1]) SELECT ARRAY[word || word] FROM %s; 22001
+          padded_code[]; (c[1]) SELECT word FROM %s; {"abc "}
+          codes; (c[1]) SELECT word FROM %s; {abc}
+          codes; (c[1]) SELECT word || word FROM %s; 22001
+          required_array; (c[1]) SELECT word FROM %s; {abc}
+          required_array; (c[1]) VALUES ((SELECT word FROM %s)), ('x'); {abc} {x}
+          array_record; (c.elements) SELECT ARRAY[word] FROM %s; ({abc})
+          array_record; (c.elements[2], c.elements[1]) SELECT word, 'x' FROM %s; ("{x,abc}")
+          array_record[]; (c[1].elements[1]) SELECT word FROM %s; {"({abc})"}
+          single_word; (c[1]) SELECT word FROM %s; {abc}
+          single_word; (c[2]) SELECT word FROM %s; 23514
+          """)
+  void insertAssignsAnElementOrFieldOfItsTargetColumn(
+      String columnType, String query, String expectedOutcome) throws SQLException {
+    try (Connection connection = node.connect("");
+        Connection reference =
+            DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:%d/a?user=reader".formatted(server.getPort()))) {
+      assertThat(describeInsert(reference, columnType, query.formatted("items")))
+          .isEqualTo(expectedOutcome);
+      assertThat(describeInsert(connection, columnType, query.formatted("a.items")))
+          .isEqualTo(expectedOutcome);
+    }
+  }
+
+  @Test
+  void insertChecksAssignedElementsOfAConstrainedDomain() throws SQLException {
+    assertThat(insertRows("tag[]", "(c[1]) SELECT tags[1] FROM a.tagged_items"))
+        .containsExactly("{a}");
+    assertInsertFails("tag[]", "(c[1]) SELECT 'bad' FROM a.items", "0A000");
+    assertInsertFails("tag[]", "(c[1]) SELECT replace(word, 'abc', 'bad') FROM a.items", "0A000");
+    assertInsertFails("required_code[]", "(c[1]) SELECT nullif(word, word) FROM a.items", "0A000");
+  }
+
   @Test
   @ExpectedToFail(
-      value = "a subscript in the column list of INSERT ... SELECT fails with 42601",
+      value = "a subscript in the column list of INSERT ... SELECT must be a literal",
       withExceptions = SQLException.class)
-  void insertAssignsAnElementOfItsTargetColumn() throws SQLException {
-    assertThat(insertRows("text[]", "(c[1]) SELECT word FROM a.items")).containsExactly("{abc}");
+  void insertAssignsAnElementAtAComputedSubscript() throws SQLException {
+    assertThat(insertRows("text[]", "(c[length('a')]) SELECT word FROM a.items"))
+        .containsExactly("{abc}");
+  }
+
+  /** Returns the stored values, separated by spaces, or the SQLSTATE of the failure. */
+  private static String describeInsert(Connection connection, String columnType, String query) {
+    try {
+      return String.join(" ", insertRows(connection, columnType, query));
+    } catch (SQLException failure) {
+      return failure.getSQLState();
+    }
   }
 
   private static void assertInsertFails(String columnType, String query, String expectedState) {
@@ -134,8 +201,14 @@ class ArrayAssignmentTest {
 
   /** Returns the values that {@code query} stores in a new column of {@code columnType}. */
   private static List<String> insertRows(String columnType, String query) throws SQLException {
-    try (Connection connection = node.connect("");
-        var statement = connection.createStatement()) {
+    try (Connection connection = node.connect("")) {
+      return insertRows(connection, columnType, query);
+    }
+  }
+
+  private static List<String> insertRows(Connection connection, String columnType, String query)
+      throws SQLException {
+    try (var statement = connection.createStatement()) {
       statement.execute("CREATE TEMP TABLE copy (c " + columnType + ")");
       statement.execute("INSERT INTO copy " + query);
       return TestCluster.queryRows(connection, "SELECT c::text FROM copy");
