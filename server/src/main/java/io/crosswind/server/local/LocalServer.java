@@ -2,6 +2,7 @@ package io.crosswind.server.local;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.DatabaseLocale;
@@ -178,8 +179,8 @@ final class LocalServer implements AutoCloseable {
 
   /**
    * Begins a transaction on {@code connection} in which {@code action} executes DDL that will not
-   * commit. It starts again whenever a lock is not free, so that it causes no deadlock, and cancels
-   * catalog queries only after {@link #LOCK_RETRY_TIMEOUT}.
+   * commit. It starts again after each {@link #isDdlConflict}, so that it causes no deadlock, and
+   * cancels catalog queries only after {@link #LOCK_RETRY_TIMEOUT}.
    */
   <T> T beginWithLocks(PostgresConnection connection, Supplier<T> action) {
     long startNanos = System.nanoTime();
@@ -190,7 +191,7 @@ final class LocalServer implements AutoCloseable {
         connection.executeScript("SET LOCAL lock_timeout = 0");
         return result;
       } catch (QueryException failure) {
-        if (!failure.getError().sqlState().equals(SqlState.LOCK_NOT_AVAILABLE)) {
+        if (!isDdlConflict(failure)) {
           throw failure;
         }
         connection.executeScript("ROLLBACK");
@@ -200,6 +201,18 @@ final class LocalServer implements AutoCloseable {
     }
     connection.executeScript("BEGIN");
     return runCancellingBlockers(connection, action);
+  }
+
+  /**
+   * Returns whether DDL failed because of another transaction. A change of grants takes no lock
+   * that excludes DDL, so PostgreSQL reports it as an internal error, whose message is never
+   * translated.
+   */
+  static boolean isDdlConflict(QueryException failure) {
+    QueryError error = failure.getError();
+    return error.sqlState().equals(SqlState.LOCK_NOT_AVAILABLE)
+        || (error.sqlState().equals(SqlState.INTERNAL_ERROR)
+            && error.message().equals("tuple concurrently updated"));
   }
 
   @Override

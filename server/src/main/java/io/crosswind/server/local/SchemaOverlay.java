@@ -380,8 +380,8 @@ final class SchemaOverlay {
       createdViews.put(name, new CreatedView(view, sql));
     } catch (QueryException failure) {
       if (failure.getError().kind() != QueryError.Kind.PERMANENT
-          || Set.of(DEADLOCK_DETECTED, SqlState.LOCK_NOT_AVAILABLE)
-              .contains(failure.getError().sqlState())) {
+          || failure.getError().sqlState().equals(DEADLOCK_DETECTED)
+          || LocalServer.isDdlConflict(failure)) {
         throw failure;
       }
       editor.connection().execute("ROLLBACK TO creation");
