@@ -3,6 +3,8 @@ package io.crosswind.server.analysis;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Call;
@@ -24,6 +26,7 @@ import java.util.stream.IntStream;
 final class RowValues {
   private static final String NAMED_ROW_PREFIX = "(SELECT r.*::record FROM (SELECT ";
   private static final String ROW_PREFIX = "ROW(";
+  private static final String FIELD_PREFIX = "(SELECT r.f";
 
   private final TreeTranslator translator;
   private final Map<Variable, Scalar> definitions = new HashMap<>();
@@ -117,13 +120,35 @@ final class RowValues {
 
   /** PostgreSQL cannot trace the names of the fields through every operator that we print. */
   static Scalar selectByPosition(Scalar row, List<Scalar> fields, int number, ValueType type) {
-    var select = new TemplateBuilder("(SELECT r.f" + number + " FROM unnest(ARRAY[");
+    // Like PostgreSQL, this evaluates only the selected field of a constructor.
+    if ((hasPrefix(row, ROW_PREFIX) || hasPrefix(row, NAMED_ROW_PREFIX))
+        && (Scalars.isVolatile(row) || Scalars.returnsSet(row))) {
+      return Coercions.applyCollation(Scalars.listOperands(row).get(number - 1), type.collation());
+    }
+    var select = new TemplateBuilder(FIELD_PREFIX + number + " FROM unnest(ARRAY[");
     select.addOperand(row).addText("]) r(");
     for (int index = 0; index < fields.size(); index++) {
       select.addText((index == 0 ? "f" : ", f") + (index + 1) + " ");
       select.addType(Types.removeModifier(fields.get(index).type()));
     }
     return select.addText("))").build(type);
+  }
+
+  /** Returns whether {@code node} is a row or a field whose operands are in a scalar subquery. */
+  static boolean isRowSubquery(Scalar node) {
+    return hasPrefix(node, NAMED_ROW_PREFIX) || hasPrefix(node, FIELD_PREFIX);
+  }
+
+  /** Throws 0A000 if the scalar subquery of a row or a field contains a set-returning call. */
+  static void checkRowSubqueries(Relation query) {
+    if (Relations.containsScalar(query, node -> isRowSubquery(node) && Scalars.returnsSet(node))) {
+      throw TreeTranslator.refuseFeature(
+          "a set-returning function in a row of a temporary table or an uncommitted view");
+    }
+  }
+
+  private static boolean hasPrefix(Scalar node, String prefix) {
+    return node instanceof Template template && template.texts().getFirst().startsWith(prefix);
   }
 
   private Scalar findOrigin(Scalar row) {

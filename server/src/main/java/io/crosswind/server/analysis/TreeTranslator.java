@@ -115,6 +115,8 @@ public final class TreeTranslator {
       relation =
           translator.translateQuery(
               InsertTargets.removeAssignments((TreeNode) requireNonNull(query)), null);
+      RowValues.checkRowSubqueries(relation);
+      relation = new VolatileValues(translator).correlateQuery(relation);
     } catch (StackOverflowError _) {
       // Only the threads that analyze clients' queries have a stack for the full depth.
       throw new QueryException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");

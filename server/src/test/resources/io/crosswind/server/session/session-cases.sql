@@ -444,6 +444,20 @@ SHOW TIME ZONE
 SET TIME ZONE INTERVAL 'x' HOUR -- 22007
 SET TIME ZONE INTERVAL '2' DAY -- 42601
 
+-- A volatile field of a temporary table's row type is evaluated for each row.
+CREATE TEMP TABLE tokens (token uuid, kind text)
+INSERT INTO tokens SELECT (ROW(gen_random_uuid(), 'order')::tokens).* FROM staff
+SELECT count(DISTINCT token) FROM tokens
+SELECT count(DISTINCT to_jsonb(ROW(gen_random_uuid(), 'order')::tokens)) FROM staff
+SELECT count(DISTINCT (COALESCE(ROW(gen_random_uuid(), 'order')::tokens)).token) FROM staff
+SELECT count(DISTINCT r) FROM (SELECT ROW(gen_random_uuid(), 'order')::tokens AS r FROM staff GROUP BY name) s
+SELECT count(DISTINCT r) FROM staff, LATERAL (VALUES (ROW(gen_random_uuid(), 'order')::tokens, id)) v (r)
+SELECT count(DISTINCT (SELECT ROW(gen_random_uuid(), 'order')::tokens)) FROM staff
+SELECT count(*) BETWEEN 1 AND 998 FROM generate_series(1, 999) WHERE ROW(gen_random_uuid(), 'order')::tokens::text < '(8'
+SELECT count(name) BETWEEN 1 AND 998 FROM generate_series(1, 999) LEFT JOIN staff ON id = 1 AND ROW(gen_random_uuid(), 'order')::tokens::text < '(8'
+SELECT count(*) OVER (ORDER BY id ROWS length(ROW(gen_random_uuid(), 'order')::tokens::text) PRECEDING) FROM staff ORDER BY id
+SELECT (ROW(NULL, generate_series(1, 3)::text)::tokens).kind
+
 -- A temporary table accepts storage parameters.
 CREATE TEMP TABLE filled (id int PRIMARY KEY, label text) WITH (fillfactor=100)
 INSERT INTO filled VALUES (1, 'a')

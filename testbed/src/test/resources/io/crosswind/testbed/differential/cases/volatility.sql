@@ -22,3 +22,16 @@ SELECT count(*) FROM (SELECT DISTINCT ON (1) gen_random_uuid() x, gen_random_uui
 -- The volatile call of a LATERAL subquery may be in its WHERE clause or in an aggregate.
 SELECT count(DISTINCT total) FROM other o, LATERAL (SELECT o.id, max(gen_random_uuid()::text) AS total FROM people) s;
 SELECT count(DISTINCT chosen) > 1 FROM items i, LATERAL (SELECT i.id, o.id AS chosen FROM orders o WHERE random() < 0.3 LIMIT 1) s WHERE i.id <= 100;
+
+-- A field of a row constructor is evaluated for each row, and may return a set.
+SELECT count(DISTINCT (ROW(gen_random_uuid(), 1)).f1) FROM other;
+SELECT (ROW(generate_series(1, 3), 1)).f1, (ROW(generate_series(1, 5), 1)).f2;
+
+-- A correlated VALUES list is evaluated for each outer row, whichever of its values reads that row.
+SELECT count(DISTINCT token), count(DISTINCT v.id) FROM other o, LATERAL (VALUES (gen_random_uuid(), o.id)) v (token, id);
+SELECT count(DISTINCT token) FROM other o LEFT JOIN LATERAL (VALUES (gen_random_uuid(), o.id), (gen_random_uuid(), 0)) v (token, id) ON true;
+SELECT count(DISTINCT (SELECT token FROM (VALUES (gen_random_uuid(), o.id)) v (token, id))) FROM other o;
+
+-- So is the select list of each branch of a correlated UNION.
+SELECT count(DISTINCT token) FROM other o, LATERAL (SELECT gen_random_uuid(), o.id UNION ALL SELECT gen_random_uuid(), 0) v (token, id);
+SELECT count(DISTINCT token) FROM other o, LATERAL (SELECT NULL::uuid, o.id UNION SELECT gen_random_uuid(), 0 FROM people) v (token, id);

@@ -1,0 +1,42 @@
+package io.crosswind.server.analysis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crosswind.server.node.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class VolatileValuesTest {
+  @Test
+  @ExpectedToFail(
+      value = "the uncorrelated VALUES list is a stage, which runs once",
+      withExceptions = AssertionError.class)
+  void evaluatesUncorrelatedInputOfSubqueryForEachOuterRow() throws SQLException {
+    try (Connection connection = TestCluster.getOpen().connect(0, "root")) {
+      String sql =
+          """
+          SELECT count(*) = count(DISTINCT (
+            SELECT token FROM (VALUES (gen_random_uuid()), (gen_random_uuid())) v (token)
+            WHERE c.id > 0 LIMIT 1))
+          FROM customers c\
+          """;
+      assertThat(TestCluster.queryRows(connection, sql)).containsExactly("t");
+    }
+  }
+
+  /** As a scalar subquery, the row would be NULL for an empty set. */
+  @Test
+  void refusesSetReturningCallInRowOfTemporaryTable() throws SQLException {
+    try (Connection connection = TestCluster.getOpen().connect(0, "root");
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE numbers (id int)");
+      assertThatThrownBy(() -> statement.execute("SELECT ROW(generate_series(1, 0))::numbers"))
+          .isInstanceOfSatisfying(
+              SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("0A000"));
+    }
+  }
+}
