@@ -29,12 +29,62 @@ public final class AttributeBindings {
   /** Precedes the name in the key of a {@link TypeBinding} for a relation's row type. */
   private static final String ROW_TYPE_PREFIX = "ROW TYPE ";
 
+  /**
+   * The types of a view's constants other than NULL and of its row constructors, with their parts.
+   * pg_depend also has the type of a NULL, such as the implicit ELSE of a CASE.
+   */
+  private static final String VIEW_CONSTANT_TYPES_SQL =
+      EnumLabelBindings.TYPES_SQL.formatted(
+          """
+          SELECT coalesce(type_ids[1], type_ids[2])::oid FROM pg_rewrite,
+            regexp_matches(ev_action::text, ':consttype ([0-9]{5,}) [^{}]* :constisnull false|:row_typeid ([0-9]+)', 'g') AS type_ids
+          WHERE ev_class = to_regclass($1)\
+          """);
+
+  /**
+   * The types whose attribute names a view depends on. A field selection, or the alias list of a
+   * function in FROM, may refer to an attribute of any of its types.
+   */
+  private static final String VIEW_ATTRIBUTE_TYPES_SQL =
+      """
+      (%s) UNION SELECT name FROM (%s) AS view_types (name) WHERE EXISTS (
+        SELECT FROM pg_rewrite WHERE ev_class = to_regclass($1) AND ev_action::text ~ '[{](FIELDSELECT|RANGETBLFUNCTION) ')\
+      """
+          .formatted(VIEW_CONSTANT_TYPES_SQL, EnumLabelBindings.VIEW_TYPES_SQL);
+
   private AttributeBindings() {}
 
   /** Returns the attribute names by type. {@link ViewEditor} adapts the row types of relations. */
   static Map<String, List<String>> readViewAttributes(
       PipelineExecutor pipeline, String quotedName) {
-    return readAttributes(pipeline, EnumLabelBindings.VIEW_TYPES_SQL, "relkind = 'c'", quotedName);
+    return readAttributes(pipeline, VIEW_ATTRIBUTE_TYPES_SQL, "relkind = 'c'", quotedName);
+  }
+
+  /**
+   * Returns {@code bindings} without the attribute IDs of the composite types of which the view
+   * {@code quotedName} has no constant, so that {@link #checkAttributeIds} skips those types.
+   */
+  static List<TypeBinding> removeUnusedAttributeIds(
+      ViewEditor editor, String quotedName, List<TypeBinding> bindings) {
+    if (bindings.isEmpty()) {
+      return bindings;
+    }
+    List<String> constantKeys =
+        editor.queryCatalog(VIEW_CONSTANT_TYPES_SQL, quotedName).stream()
+            .map(row -> "TYPE " + row.getString(0))
+            .toList();
+    return bindings.stream()
+        .map(binding ->
+            !binding.labels().isEmpty() || constantKeys.contains(binding.key())
+                ? binding
+                : new TypeBinding(
+                    binding.key(),
+                    binding.definitionHash(),
+                    binding.sourceNames(),
+                    binding.labels(),
+                    binding.memberTypes(),
+                    Map.of()))
+        .toList();
   }
 
   /** Returns the attribute names of each composite type in the definition of {@code quotedName}. */

@@ -222,7 +222,9 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
     String quotedName = SqlText.quoteTableName(qualifyName(name));
     List<ViewDefinition.Input> inputs = readInputs(name);
     List<TypeBinding> bindings =
-        new ArrayList<>(TypeBindings.readViewBindings(this, name, deparsedSql, catalog));
+        new ArrayList<>(
+            AttributeBindings.removeUnusedAttributeIds(
+                this, quotedName, TypeBindings.readViewBindings(this, name, deparsedSql, catalog)));
     // A migrated view has no origin. Its catalog may have the hashes that an earlier version
     // cached.
     if (origin != null) {

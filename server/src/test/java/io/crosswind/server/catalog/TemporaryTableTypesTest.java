@@ -932,6 +932,65 @@ class TemporaryTableTypesTest {
   }
 
   @Test
+  void viewWithoutACompositeConstantFollowsChangedAttributes() throws SQLException {
+    server.executeScript(
+        "a",
+        "CREATE TYPE tariff AS (net int, fee int); CREATE TABLE buses AS SELECT 1 AS id, (1, 2)::tariff AS tariff");
+    node.awaitTable("a.buses");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute(
+          """
+          CREATE VIEW masked_tariff AS SELECT CASE WHEN id = 1 THEN tariff END FROM a.buses;
+          CREATE VIEW padded_tariff AS SELECT tariff FROM (SELECT tariff, id FROM a.buses UNION ALL SELECT NULL, 2) t (tariff, id) WHERE id = 1;
+          CREATE VIEW coalesced_tariff AS SELECT coalesce(NULL::tariff, tariff) FROM a.buses;
+          CREATE VIEW constructed_tariff AS SELECT CASE WHEN id = 2 THEN tariff ELSE ROW(1, 2)::tariff END FROM a.buses;
+          CREATE VIEW tariff_array AS SELECT ('{"(1,2)"}'::tariff[])[1] FROM a.buses
+          """);
+
+      server.executeScript(
+          "a",
+          "ALTER TYPE tariff DROP ATTRIBUTE fee, ADD ATTRIBUTE fee int; CREATE TABLE new_buses ()");
+      node.awaitTable("a.new_buses");
+      List<String> queries =
+          List.of("TABLE masked_tariff", "TABLE padded_tariff", "TABLE coalesced_tariff");
+      assertThat(queries).allSatisfy(sql -> assertThat(node.query(sql)).isEqualTo("(1,)"));
+      assertLastFieldIsNotStale(connection, "TABLE constructed_tariff");
+      assertLastFieldIsNotStale(connection, "TABLE tariff_array");
+
+      server.executeScript(
+          "a", "ALTER TYPE tariff RENAME ATTRIBUTE fee TO tax; CREATE TABLE renamed_buses ()");
+      node.awaitTable("a.renamed_buses");
+      assertThat(queries).allSatisfy(sql -> assertThat(node.query(sql)).isEqualTo("(1,)"));
+    }
+  }
+
+  @Test
+  void viewWithANullConstantDoesNotReadAnotherAttribute() throws SQLException {
+    server.executeScript(
+        "a",
+        "CREATE TYPE levy AS (net int, fee int); CREATE TABLE taxis AS SELECT (1, 2)::levy AS levy");
+    node.awaitTable("a.taxis");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute(
+          """
+          CREATE VIEW aliased_levy AS SELECT fee FROM a.taxis, json_populate_record(NULL::levy, '{"net": 1, "fee": 2}');
+          CREATE VIEW selected_levy AS SELECT (coalesce(NULL::levy, levy)).fee FROM a.taxis
+          """);
+      server.executeScript(
+          "a",
+          """
+          ALTER TYPE levy RENAME ATTRIBUTE fee TO tax; ALTER TYPE levy RENAME ATTRIBUTE net TO fee;
+          CREATE TABLE new_taxis ()
+          """);
+      node.awaitTable("a.new_taxis");
+      assertThat(List.of("TABLE aliased_levy", "TABLE selected_levy"))
+          .allSatisfy(sql -> assertThat(node.query(sql)).startsWith("55000 "));
+    }
+  }
+
+  @Test
   void replacedColumnDoesNotKeepItsValueInAViewConstant() throws SQLException {
     server.executeScript("a", "CREATE TABLE barges AS SELECT 1 AS net, 2 AS fee");
     node.awaitTable("a.barges");
