@@ -54,13 +54,14 @@ record TemporaryTableSchema(
               FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid
               WHERE seqrelid = pg_get_serial_sequence($1, attname)::regclass)
             ELSE ' DEFAULT (' || pg_get_expr(adbin, adrelid) || ')' END,
-          CASE WHEN attnotnull AND NOT EXISTS (SELECT FROM pg_constraint
-            WHERE conrelid = attrelid AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated) THEN ' NOT NULL' END),
+          CASE WHEN attnotnull AND not_null.convalidated IS NOT FALSE
+            THEN concat(' CONSTRAINT ' || quote_ident(not_null.conname), ' NOT NULL') END),
         attgenerated <> '',
         EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'p' AND NOT condeferrable AND attnum = ANY (conkey)),
         EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND (indisunique OR indisexclusion)),
         concat(CASE WHEN typnamespace = 'public'::regnamespace AND pg_type_is_visible(atttypid) THEN 'public.' END, format_type(atttypid, NULL))
       FROM pg_attribute JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+        LEFT JOIN pg_constraint not_null ON not_null.conrelid = attrelid AND not_null.contype = 'n' AND not_null.conkey = ARRAY[attnum]
       WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped ORDER BY attnum\
       """;
 
