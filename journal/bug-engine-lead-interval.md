@@ -7,8 +7,8 @@
 **Cause.** Constants are printed as their output text, which PostgreSQL cannot parse for this one time.
 
 **Fix.** The printer spells it in microseconds. A stored value with that time can still fail with 22007 if it enters a node's
-PostgreSQL as text; that was not tested.
+PostgreSQL as text, as in `CREATE TEMP TABLE AS`. No fix was tried: the exact text of every interval would need a special case.
 
-**Test.** `CasesTest` with `cases/node-values.sql`.
+**Test.** `CasesTest` with `cases/node-values.sql`. `SessionEquivalenceTest.temporaryTableStoresTheSmallestInterval` is expected to fail.
 
 **Cost.** None expected; not measured.

@@ -596,6 +596,79 @@ class SessionEquivalenceTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a stage has the subquery's row as a record without fields",
+      withExceptions = AssertionError.class)
+  void selectsAFieldOfATemporaryRowFromASubquery() throws SQLException {
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(node, "CREATE TEMP TABLE upload AS SELECT 1 AS id, 'x'::text AS note");
+
+      assertThat(
+              describeOutcome(
+                  node,
+                  "SELECT ((SELECT upload FROM upload WHERE upload.id = c.id)).note FROM customers c WHERE id = 1"))
+          .isEqualTo("[x]");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the function's rows have no column definitions",
+      withExceptions = AssertionError.class)
+  void unnestsAnArrayOfTemporaryRows() throws SQLException {
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(node, "CREATE TEMP TABLE upload AS SELECT 1 AS id, 'x'::text AS note");
+
+      assertThat(
+              describeOutcome(
+                  node, "SELECT x.* FROM unnest((SELECT array_agg(upload) FROM upload)) x"))
+          .isEqualTo("[1|x]");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the rows are passed as one array for each column",
+      withExceptions = AssertionError.class)
+  void insertsRowsWithoutColumns() throws SQLException {
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(node, "CREATE TEMP TABLE upload (id int DEFAULT 1)");
+
+      assertThat(describeOutcome(node, "INSERT INTO upload SELECT FROM generate_series(1, 2)"))
+          .isEqualTo("count 2");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PostgreSQL deparses the comparison without its outer ROW",
+      withExceptions = AssertionError.class)
+  void viewComparesANestedRowWithASubquery() throws SQLException {
+    try (Connection node = cluster.connect(0, "ana")) {
+      describeOutcome(
+          node,
+          "CREATE VIEW nested_rows AS SELECT ROW(ROW(ROW(1))) = ANY (SELECT ROW(ROW(1))) AS is_equal");
+
+      assertThat(describeOutcome(node, "TABLE nested_rows")).isEqualTo("[t]");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PostgreSQL cannot parse its own text of this interval",
+      withExceptions = AssertionError.class)
+  void temporaryTableStoresTheSmallestInterval() throws SQLException {
+    try (Connection node = cluster.connect(0, "ana")) {
+
+      assertThat(
+              describeOutcome(
+                  node,
+                  "CREATE TEMP TABLE upload AS SELECT interval '-9223372036854775808 microseconds'"))
+          .isEqualTo("count 1");
+    }
+  }
+
+  @Test
   void readsASourceWithAStatementAtTheLimitOfCharacters() throws SQLException {
     String suffix = " */ min(id) FROM customers";
     String sql =
