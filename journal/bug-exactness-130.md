@@ -1,9 +1,15 @@
-# exactness-130: a `ROLLUP` key with unused columns replaces equal expressions (open)
+# exactness-130: a `ROLLUP` key with unused columns replaces equal expressions (partly open)
 
 **Found by** an independent test of the fix in bug-exactness-121.md. 0.2.0 has it too.
 
-**Symptom.** With the key `coalesce(1, id)`, the total of `count(*) * coalesce(1, id)` is NULL, on PostgreSQL 15 and 18.
+**Symptom.** With the key `coalesce(1, id)`, the total of `count(*) * coalesce(1, id)` was NULL, on PostgreSQL 15 and 18.
 
-**Cause**, inferred. `isEvaluatedPerUse` counts the columns of branches that PostgreSQL's constant folding removes. No fix was tried.
+**Cause.** `isEvaluatedPerUse` counted the columns of branches that PostgreSQL's constant folding removes.
 
-**Test.** `CasesTest.rollupKeyWithAnUnusedColumnDoesNotReplaceAnEqualExpression` is expected to fail.
+**Fix.** `ConstantFolding` drops the branches of `CASE`, `COALESCE`, `AND` and `OR` that literals decide, also through `=` or `<>` on integers or text, and strict calls with a NULL argument. An equal expression becomes the key's value, with NULL for the unused columns. On 18 it is NULL over no rows, as there.
+
+**Still open.** The key is treated as before if the branch depends on a computed constant or a parameter, as in `CASE WHEN 1 + 1 = 2` or `coalesce($1, id)`. That needs values, but analysis evaluates none of a client's expressions, and precedes the binding of parameters. The same holds for an unused field of a row, and for an unused subquery or volatile call.
+
+**Test.** `grouping.sql`. `CasesTest.rollupKeyWithAComputedConditionDoesNotReplaceAnEqualExpression` is expected to fail.
+
+**Cost.** A `count(*)` for each such key, on 18.

@@ -6,8 +6,8 @@
 
 **Cause.** The comparison counted as a folded constant, but PostgreSQL does not fold it.
 
-**Fix.** No Boolean template counts as folded, as before that fix.
+**Fix.** A row comparison does not count as folded.
 
-**Test.** The last case of `grouping.sql`.
+**Test.** The row comparison in `grouping.sql`.
 
 **Cost.** None.

@@ -1,9 +1,15 @@
-# exactness-133: `HAVING` on an outer `ROLLUP` key gives another count (open)
+# exactness-133: `HAVING` on an outer `ROLLUP` key gives another count (partly open)
 
 **Found by** an independent test of the fix in bug-exactness-121.md. 0.2.0 has it too.
 
-**Symptom.** `GROUP BY ROLLUP (c.id) HAVING c.id IS NULL` in a lateral subquery counts all rows. PostgreSQL 18 counts none, which may be its own bug.
+**Symptom.** `GROUP BY ROLLUP (c.id) HAVING c.id IS NULL` in a lateral subquery counted all rows, as PostgreSQL 15 does. PostgreSQL 18 counts none, which looks like its own bug.
 
-**Cause**, inferred. PostgreSQL also copies the condition to `WHERE`. No fix was tried.
+**Cause.** If all keys are columns, the parser of PostgreSQL 18 does not recognize an outer one as a key. Its planner then copies the condition to `WHERE`, or moves it there if no grouping set is empty.
 
-**Test.** `CasesTest.havingOnAnOuterRollupKeyMatchesPostgres` is expected to fail.
+**Fix.** `GroupingTranslator.listRowConditions` does the same with each conjunct that has no aggregate, subquery, volatile call or other key that a set makes NULL.
+
+**Still open.** PostgreSQL first simplifies the condition: it splits `NOT (a OR b)`, factors an `OR`, removes constant branches, and replaces uncorrelated subqueries and outer columns that are constants. Matching that would need a copy of its preprocessing.
+
+**Test.** `grouping.sql`. `CasesTest.negatedHavingOnAnOuterRollupKeyMatchesPostgres` is expected to fail.
+
+**Cost.** None.

@@ -58,7 +58,7 @@ final class ExpressionTranslator {
   }
 
   Scalar translate(TreeNode node, Scope scope) {
-    Variable key = scope.keyMatcher.findKey(node);
+    Scalar key = scope.keyMatcher.findKey(node);
     return key != null ? key : translator.descend(() -> translateNode(node, scope));
   }
 
@@ -159,7 +159,7 @@ final class ExpressionTranslator {
   }
 
   /** An IN list of rows nests one OR for each row, too deeply for a recursive translation. */
-  private static List<TreeNode> listBooleanOperands(TreeNode node, Scope scope) {
+  static List<TreeNode> listBooleanOperands(TreeNode node, Scope scope) {
     String operator = node.getString("boolop");
     Deque<TreeNode> operands = new ArrayDeque<>(node.getNodes("args"));
     while (!operator.equals("not")

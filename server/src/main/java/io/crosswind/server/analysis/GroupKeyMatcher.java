@@ -1,6 +1,6 @@
 package io.crosswind.server.analysis;
 
-import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalar;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,14 +30,15 @@ final class GroupKeyMatcher {
           "row_format");
 
   private final Scope scope;
-  private final List<Map.Entry<TreeNode, Variable>> keys = new ArrayList<>();
+  private final List<Map.Entry<TreeNode, Scalar>> keys = new ArrayList<>();
   private boolean isDisabled;
 
   GroupKeyMatcher(Scope scope) {
     this.scope = scope;
   }
 
-  void addKey(TreeNode expression, Variable key) {
+  /** Makes {@code key} the translation of each expression that equals {@code expression}. */
+  void addKey(TreeNode expression, Scalar key) {
     keys.add(Map.entry(expression, key));
   }
 
@@ -54,11 +55,11 @@ final class GroupKeyMatcher {
   }
 
   /** Returns null if {@code expression} is no key, or is part of an aggregated argument. */
-  @Nullable Variable findKey(TreeNode expression) {
+  @Nullable Scalar findKey(TreeNode expression) {
     if (expression.hasTag("VAR") && expression.getInt("varlevelsup") > 0) {
       Map<String, Object> fields = new HashMap<>(expression.fields());
       fields.put("varlevelsup", "0");
-      Variable ownKey = findOwnKey(expression);
+      Scalar ownKey = findOwnKey(expression);
       return ownKey != null
           ? ownKey
           : scope
@@ -69,9 +70,9 @@ final class GroupKeyMatcher {
     return findOwnKey(expression);
   }
 
-  private @Nullable Variable findOwnKey(TreeNode expression) {
+  private @Nullable Scalar findOwnKey(TreeNode expression) {
     if (!scope.isInAggregateCall && !isDisabled) {
-      for (Map.Entry<TreeNode, Variable> key : keys) {
+      for (Map.Entry<TreeNode, Scalar> key : keys) {
         if (areEquivalent(key.getKey(), expression)) {
           return key.getValue();
         }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.crosswind.planner.algebra.AggregateCall;
 import io.crosswind.planner.algebra.Relation;
@@ -12,12 +13,16 @@ import io.crosswind.planner.algebra.Relation.Values;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Case;
+import io.crosswind.planner.algebra.Scalar.Comparator;
+import io.crosswind.planner.algebra.Scalar.Comparison;
+import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
-import io.crosswind.planner.algebra.Volatility;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.analysis.ConstantFolding.Kind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -49,8 +54,15 @@ final class GroupingTranslator {
   /** The keys that are expressions of dependent columns which cannot be keys themselves. */
   private final List<Variable> computedKeys = new ArrayList<>();
 
+  /** The results of {@code count(*)} that the replacements of keys read. */
+  private final List<Variable> rowCounts = new ArrayList<>();
+
+  private final List<Key> groupKeys = new ArrayList<>();
   private Relation input = Values.SINGLE_ROW;
   private Set<Variable> ungroupedColumns = Set.of();
+
+  /** {@code variable} is the column of the aggregation that has {@code value}. */
+  private record Key(TreeNode node, Scalar value, Variable variable, Kind kind) {}
 
   GroupingTranslator(TreeTranslator translator, Scope scope) {
     this.translator = translator;
@@ -59,7 +71,6 @@ final class GroupingTranslator {
 
   /** Each clause has its own key, because grouping sets tell equal expressions apart. */
   void translateKeys(Relation relation) {
-    List<Map.Entry<TreeNode, Variable>> expressions = new ArrayList<>();
     for (TreeNode clause : scope.query.getNodes("groupClause")) {
       int reference = clause.getInt("tleSortGroupRef");
       TreeNode node =
@@ -75,35 +86,87 @@ final class GroupingTranslator {
         key = scope.aggregateInputs.getLast().variable();
       }
       scope.groupKeys.put(reference, key);
-      if (!isEvaluatedPerUse(node, value, relation)) {
-        expressions.add(Map.entry(node, key));
-      }
+      groupKeys.add(new Key(node, value, key, classifyKey(node)));
     }
-    expressions.forEach(each -> scope.keyMatcher.addKey(each.getKey(), each.getValue()));
+    for (Key key : groupKeys) {
+      findReplacement(key, relation)
+          .ifPresent(replacement -> scope.keyMatcher.addKey(key.node(), replacement));
+    }
+  }
+
+  private Kind classifyKey(TreeNode node) {
+    TreeNode expression =
+        isGroupReference(node)
+            ? scope
+                .getEntry(node.getInt("varno"))
+                .getNodes("groupexprs")
+                .get(node.getInt("varattno") - 1)
+            : node;
+    return ConstantFolding.classifyExpression(expression, translator, scope);
+  }
+
+  /** From PostgreSQL 18 on, the parser replaces each use of a key with a VAR of a GROUP entry. */
+  private boolean isGroupReference(TreeNode node) {
+    return node.hasTag("VAR")
+        && node.getInt("varlevelsup") == 0
+        && scope.getEntry(node.getInt("varno")).hasField("groupexprs");
   }
 
   /**
-   * Returns whether PostgreSQL evaluates each expression that equals the key {@code node}
-   * separately, so that a grouping set makes only the key's own target NULL. From version 18 on, a
-   * VAR of this query level stands for the key, and this holds if it reads no column of {@code
-   * relation}. Earlier versions do so only for folded constants and subqueries.
+   * Returns the value of an expression that equals {@code key}, or empty if that is translated like
+   * any other. If PostgreSQL evaluates each use, a grouping set makes only the key's own target
+   * NULL.
    */
-  private static boolean isEvaluatedPerUse(TreeNode node, Scalar value, Relation relation) {
-    boolean isLocalReference = node.hasTag("VAR") && node.getInt("varlevelsup") == 0;
-    return Collections.disjoint(Scalars.listVariables(value), relation.columns())
-        && !Scalars.isVolatile(value)
-        && !Scalars.returnsSet(value)
-        && (isLocalReference
-            || Scalars.hasSubquery(value)
-            || !Scalars.contains(value, GroupingTranslator::preventsConstantFolding));
+  private Optional<Scalar> findReplacement(Key key, Relation relation) {
+    Scalar value = key.value();
+    Set<Variable> columns =
+        Sets.intersection(Scalars.listVariables(value), Set.copyOf(relation.columns()));
+    if (Scalars.isVolatile(value)
+        || Scalars.returnsSet(value)
+        || !isEvaluatedPerUse(key, columns)) {
+      return Optional.of(key.variable());
+    }
+    if (columns.isEmpty() || key.kind() == Kind.SUBQUERY || Scalars.hasSubquery(value)) {
+      // The uses of a replacement would share the variables of its subqueries.
+      return scope.groupKeys.values().containsAll(columns)
+          ? Optional.empty()
+          : Optional.of(key.variable());
+    }
+    // Constant folding removes these columns, which may not exist above the aggregation.
+    Scalar folded =
+        Scalars.substitute(value, Maps.toMap(columns, column -> new Constant(null, column.type())));
+    return Optional.of(isGroupReference(key.node()) ? createNullOverNoRows(folded) : folded);
   }
 
-  /** A Boolean template may be a row comparison, which PostgreSQL does not fold. */
-  private static boolean preventsConstantFolding(Scalar node) {
-    return node instanceof Variable
-        || (node instanceof Scalar.Template && node.type().equals(Types.BOOLEAN))
-        || Scalars.listRoutines(node).stream()
-            .anyMatch(routine -> routine.volatility() != Volatility.IMMUTABLE);
+  /** PostgreSQL 18 computes {@code value} for each input row, so a group without rows has NULL. */
+  private Scalar createNullOverNoRows(Scalar value) {
+    Variable rowCount = translator.allocator.createVariable(Types.BIGINT);
+    scope.aggregateCalls.add(AggregateCall.of(rowCount, Routine.ofFunction("count")));
+    rowCounts.add(rowCount);
+    return new Case(
+        List.of(new Comparison(Comparator.GREATER, rowCount, Constant.ofBigint(0))),
+        List.of(value, new Constant(null, value.type())),
+        value.type());
+  }
+
+  /**
+   * Returns whether PostgreSQL evaluates each expression that equals {@code key} separately. From
+   * version 18 on, it does if the folded key reads no column of this query level. Earlier versions
+   * do if it is a constant or has a subquery or an outer aggregate.
+   *
+   * @param columns the columns of this query level that the key reads before folding
+   */
+  private boolean isEvaluatedPerUse(Key key, Set<Variable> columns) {
+    boolean isGroupReference = isGroupReference(key.node());
+    if (columns.isEmpty()) {
+      return isGroupReference
+          || key.kind().isConstant()
+          || key.kind() == Kind.SUBQUERY
+          || Scalars.hasSubquery(key.value());
+    }
+    return scope.query.hasField("groupingSets")
+        && (key.kind().isConstant()
+            || key.kind() == (isGroupReference ? Kind.COLUMN_FREE : Kind.SUBQUERY));
   }
 
   void setInput(Relation relation) {
@@ -130,7 +193,10 @@ final class GroupingTranslator {
   }
 
   /** A direct argument of WITHIN GROUP is evaluated for each group, but can read only its keys. */
-  private Scalar resolveDirectArgument(Scalar argument) {
+  private Scalar resolveDirectArgument(Scalar directArgument) {
+    // It cannot read an aggregate, and does not affect the result over no rows.
+    Scalar argument =
+        Scalars.substitute(directArgument, Maps.toMap(rowCounts, _ -> Constant.ofBigint(1)));
     if (listUngroupedColumns(argument).stream().allMatch(GroupingTranslator::isGroupable)) {
       return resolveKeys(argument);
     }
@@ -171,7 +237,8 @@ final class GroupingTranslator {
     return mayBeArray ? RowValues.selectByPosition(first, List.of(column), 1, type) : first;
   }
 
-  Relation createAggregate() {
+  /** Returns the groups that satisfy {@code conditions}, the conjuncts of HAVING. */
+  Relation createAggregate(List<Scalar> conditions) {
     scope.aggregateCalls.replaceAll(call ->
         call.isWithinGroup()
             ? new AggregateCall(
@@ -212,9 +279,14 @@ final class GroupingTranslator {
         checkedKeys.add(setId);
       }
     }
+    List<Scalar> rowConditions = listRowConditions(conditions, sets);
+    List<Scalar> groupConditions = new ArrayList<>(conditions);
+    if (sets.stream().noneMatch(Set::isEmpty)) {
+      groupConditions.removeAll(rowConditions);
+    }
     Relation groups =
         new Aggregate(
-            Relations.extend(input, scope.aggregateInputs),
+            Relations.filter(Relations.extend(input, scope.aggregateInputs), rowConditions),
             ImmutableList.copyOf(Iterables.concat(scope.groupKeys.values(), dependentKeys)),
             hasSets
                 ? sets.stream()
@@ -225,10 +297,38 @@ final class GroupingTranslator {
             scope.aggregateCalls);
     List<Variable> comparedColumns =
         Set.copyOf(sets).size() < sets.size() ? dependentKeys : List.of();
-    return unprovenTable
-        .map(table ->
-            PartitionKeyCheck.checkGroups(translator, groups, checkedKeys, comparedColumns, table))
-        .orElse(groups);
+    return Relations.filter(
+        unprovenTable
+            .map(table ->
+                PartitionKeyCheck.checkGroups(
+                    translator, groups, checkedKeys, comparedColumns, table))
+            .orElse(groups),
+        groupConditions);
+  }
+
+  /**
+   * Returns the {@code conditions} on an outer column that PostgreSQL 18 moves to WHERE, or copies
+   * there if a set is empty, although a set makes that column NULL. Its parser recognizes such a
+   * column as a key only if another key is not a column.
+   */
+  private List<Scalar> listRowConditions(List<Scalar> conditions, Collection<Set<Variable>> sets) {
+    Set<Variable> outerKeys = new HashSet<>();
+    Set<Variable> groupValues = new HashSet<>();
+    scope.aggregateCalls.forEach(call -> groupValues.add(call.variable()));
+    if (scope.query.isTrue("hasGroupRTE") && scope.query.hasField("groupingSets")) {
+      for (Key key : groupKeys) {
+        if (!sets.stream().allMatch(set -> set.contains(key.variable()))) {
+          (isGroupReference(key.node()) ? groupValues : outerKeys).add(key.variable());
+        }
+      }
+    }
+    return conditions.stream()
+        .filter(condition ->
+            !Collections.disjoint(Scalars.listVariables(condition), outerKeys)
+                && Collections.disjoint(Scalars.listVariables(condition), groupValues)
+                && !Scalars.hasSubquery(condition)
+                && !Scalars.isVolatile(condition))
+        .toList();
   }
 
   private List<Set<Variable>> expandSets(TreeNode node) {

@@ -105,7 +105,7 @@ final class QueryTranslator {
     mapOutputs(grouping::resolveKeys);
     List<Scalar> conditions =
         having == null ? List.of() : Scalars.listConjuncts(grouping.resolveKeys(having));
-    relation = Relations.filter(grouping.createAggregate(), conditions);
+    relation = grouping.createAggregate(conditions);
   }
 
   /**

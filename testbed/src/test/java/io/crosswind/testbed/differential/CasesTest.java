@@ -109,9 +109,6 @@ class CasesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "PostgreSQL 15 folds a stable SQL function after inlining it",
-      withExceptions = AssertionError.class)
   void inlinedRollupKeyDoesNotReplaceAnEqualExpression() {
     compareOnNewFleet(
         PostgresVersions.SAME,
@@ -121,18 +118,18 @@ class CasesTest {
 
   @Test
   @ExpectedToFail(
-      value = "columns in a branch that PostgreSQL removes count as read",
+      value = "the value of a computed constant condition is not known",
       withExceptions = AssertionError.class)
-  void rollupKeyWithAnUnusedColumnDoesNotReplaceAnEqualExpression() {
+  void rollupKeyWithAComputedConditionDoesNotReplaceAnEqualExpression() {
     compareOnNewFleet(
         PostgresVersions.MIXED,
         18,
-        "SELECT coalesce(1, id), count(*) * coalesce(1, id) FROM orders GROUP BY ROLLUP (1);");
+        "SELECT count(*) * CASE WHEN 1 + 1 = 2 THEN 1 ELSE id END FROM orders GROUP BY ROLLUP (CASE WHEN 1 + 1 = 2 THEN 1 ELSE id END);");
   }
 
   @Test
   @ExpectedToFail(
-      value = "PostgreSQL 15 evaluates each correlated subquery separately",
+      value = "PostgreSQL 15 evaluates the subquery for the first row of the total",
       withExceptions = AssertionError.class)
   void correlatedRollupKeyDoesNotReplaceAnEqualSubquery() {
     compareOnNewFleet(
@@ -143,13 +140,24 @@ class CasesTest {
 
   @Test
   @ExpectedToFail(
-      value = "PostgreSQL 18 counts no rows for this total",
+      value = "PostgreSQL 18 splits the negation, and copies one part to WHERE",
       withExceptions = AssertionError.class)
-  void havingOnAnOuterRollupKeyMatchesPostgres() {
+  void negatedHavingOnAnOuterRollupKeyMatchesPostgres() {
     compareOnNewFleet(
         PostgresVersions.MIXED,
         18,
-        "SELECT x.* FROM orders c, LATERAL (SELECT c.id k, count(*) FROM orders o GROUP BY ROLLUP (1) HAVING c.id IS NULL) x WHERE c.id = 2;");
+        "SELECT x.* FROM orders c, LATERAL (SELECT c.id k, count(*) FROM orders o GROUP BY ROLLUP (1) HAVING NOT (c.id IS NOT NULL OR count(*) < 0)) x WHERE c.id = 2;");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "over no rows, PostgreSQL 18 returns NULL for each use of a constant key",
+      withExceptions = AssertionError.class)
+  void constantRollupKeyOverNoRowsMatchesPostgres() {
+    compareOnNewFleet(
+        PostgresVersions.MIXED,
+        18,
+        "SELECT 0, count(*) + 0 FROM people WHERE id < 0 GROUP BY ROLLUP (1);");
   }
 
   private static void compareOnNewFleet(
@@ -185,9 +193,7 @@ class CasesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node compares all pairs of rows, since it has no index on them",
-      withExceptions = AssertionError.class)
+  @IntermittentFailure("a node compares all pairs of rows, since it has no index on them")
   void joinsOnAnInequalityWithinTheTimeoutUnderEveryPlan() {
     try (Fleet fleet =
         CaseFleet.startFleet(PostgresVersions.SAME, CaseFile.readFiles(_ -> false))) {

@@ -68,7 +68,7 @@ SELECT 2 AS quarter, 'all' AS channel, coalesce(k::text, 'all'), round(avg(id), 
 SELECT 5 AS z, k, max(id || 'abc')::varchar(1) FROM people GROUP BY 1, 2;
 
 -- Other keys without a column follow the version of PostgreSQL.
-SELECT current_date, k, count(*) FROM people GROUP BY ROLLUP (1, 2) HAVING date '2020-01-01' + count(*)::int < current_date AND GROUPING(current_date) = 1;
+SELECT today = current_date, k, total FROM (SELECT current_date AS today, k, count(*) AS total FROM people GROUP BY ROLLUP (1, 2) HAVING date '2020-01-01' + count(*)::int < current_date AND GROUPING(current_date) = 1) s;
 SELECT (SELECT 0), k, count(*) + (SELECT 0) FROM people GROUP BY ROLLUP (1, 2);
 
 -- An outer column that is a key may also be a LIMIT or a frame offset.
@@ -77,3 +77,52 @@ SELECT x.* FROM generate_series(1, 2) n, LATERAL (SELECT n, k, sum(k) OVER (ORDE
 
 -- PostgreSQL does not fold a row comparison of constants.
 SELECT ((1, 2) < (1, 3)) IS NULL, count(*) FROM people GROUP BY ROLLUP ((1, 2) < (1, 3));
+
+-- at a
+CREATE DOMAIN grouping_number AS int;
+CREATE DOMAIN grouping_positive AS int CHECK (VALUE > 0);
+CREATE DOMAIN grouping_quantity AS grouping_positive;
+CREATE TABLE grouping_domains (number grouping_number, quantity grouping_quantity);
+
+-- PostgreSQL 15 folds a conversion of a constant key unless it is stable or checks a constraint.
+SELECT format('SELECT %1$s AS key, ARRAY[(%1$s)::text], count(*) FROM people GROUP BY ROLLUP (1)', key) FROM unnest(ARRAY[
+  $$1::text$$,
+  $$'1'::text::int$$,
+  $$'Q' || 1$$,
+  $$1.5 || 'Q'$$,
+  $$quote_literal(true)$$,
+  $$'{1}'::int[]::text[]$$,
+  $$1::grouping_number$$,
+  $$1 IS DISTINCT FROM 2$$,
+  $$date '2020-01-01'::text$$,
+  $$'Q' || date '2020-01-01'$$,
+  $$'2020-01-01'::text::date$$,
+  $$1::grouping_positive$$,
+  $$1::grouping_quantity$$,
+  $$'{1}'::int[]::grouping_positive[]$$,
+  $$xmlelement(NAME a)::text$$]) key \gexec
+
+-- Constant folding may remove all columns of a key.
+SELECT format('SELECT %1$s AS key, ARRAY[(%1$s)::text], count(*) FROM people GROUP BY ROLLUP (1)', key) FROM unnest(ARRAY[
+  $$coalesce(1, id)$$,
+  $$coalesce(1, id::numeric)$$,
+  $$CASE WHEN 1 = 0 THEN id ELSE 1 END$$,
+  $$CASE 'all' WHEN 'name' THEN name WHEN 'all' THEN 'all' END$$,
+  $$id > 1 AND false$$,
+  $$(id + NULL) IS NULL$$,
+  $$coalesce(id, 1)$$,
+  $$coalesce(nullif(1, 1), id)$$,
+  $$CASE WHEN 1 = 1 THEN id ELSE 1 END$$,
+  $$CASE WHEN 1.0 = 1.00 THEN id ELSE 1 END$$]) key \gexec
+SELECT coalesce(1, id), count(*) * coalesce(1, id) FROM orders GROUP BY ROLLUP (1);
+SELECT coalesce(1, id), count(*) * coalesce(1, id) FROM people WHERE id < 0 GROUP BY ROLLUP (1);
+SELECT coalesce(2, id), rank(coalesce(2, id)) WITHIN GROUP (ORDER BY id) FROM people GROUP BY ROLLUP (1);
+
+-- PostgreSQL 15 evaluates each subquery or outer aggregate that equals a key.
+SELECT (SELECT count(*) FROM orders GROUP BY ROLLUP (max(p.id)) HAVING max(p.id) IS NULL) FROM people p;
+SELECT branch, coalesce((SELECT name FROM people WHERE id = branch), 'none'), count(*) FROM orders GROUP BY ROLLUP (branch, (SELECT name FROM people WHERE id = branch));
+
+-- PostgreSQL 18 applies HAVING on an outer key to the input rows.
+SELECT x.* FROM people p, LATERAL (SELECT p.k, count(*) FROM orders GROUP BY ROLLUP (1) HAVING p.k IS NULL) x;
+SELECT x.* FROM people p, LATERAL (SELECT p.k, branch, count(*) FROM orders GROUP BY GROUPING SETS (1, 2) HAVING p.k = 1 AND count(*) > 0) x;
+SELECT x.* FROM people p, LATERAL (SELECT p.k, branch + 1, count(*) FROM orders GROUP BY ROLLUP (1, 2) HAVING p.k IS NULL) x;

@@ -1,0 +1,11 @@
+# exactness-150: over no rows, PostgreSQL 18 makes each use of a constant `ROLLUP` key NULL (open)
+
+**Found by** the comparison in bug-exactness-121.md. bug-exactness-110.md calls it a wrong reference.
+
+**Symptom.** Over no rows, `SELECT 0, count(*) + 0 ... GROUP BY ROLLUP (1)` has the total 0, as on PostgreSQL 15. PostgreSQL 18.6 returns NULL. This holds for any key that reads no column of its query.
+
+**Cause.** PostgreSQL 18 computes each use of such a key below the aggregation, so it has no value without a row.
+
+**Not fixed.** No fix was tried. That of bug-exactness-130.md would also replace the type modifiers of casts, which must remain constants.
+
+**Test.** `CasesTest.constantRollupKeyOverNoRowsMatchesPostgres` is expected to fail.
