@@ -10,9 +10,11 @@ import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.query.QueryContext;
+import io.crosswind.server.query.TypeBinding;
 import io.crosswind.server.query.ViewDefinition;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -85,7 +87,7 @@ public final class EnumLabelBindings {
    * another.
    */
   static void checkLabels(ViewDefinition view, Catalog catalog) {
-    checkLabels(view.enumLabels(), catalog, "replace the view");
+    checkLabels(view.enumLabels(), view.typeBindings(), catalog, "replace the view");
     AttributeBindings.checkAttributeIds(view.typeBindings(), catalog, "replace the view");
     AttributeBindings.checkRowConstants(view, catalog);
   }
@@ -96,16 +98,19 @@ public final class EnumLabelBindings {
    */
   public static void checkLabels(QueryContext.TableDefinition table, Catalog catalog) {
     String hint = "drop temporary table \"%s\" and create it again".formatted(table.name());
-    checkLabels(table.enumLabels(), catalog, hint);
+    checkLabels(table.enumLabels(), table.typeBindings(), catalog, hint);
     TypeBindings.checkTableBindings(table.typeBindings(), catalog, hint);
     AttributeBindings.checkAttributeIds(table.typeBindings(), catalog, hint);
   }
 
-  private static void checkLabels(Map<String, String> savedLabels, Catalog catalog, String hint) {
+  private static void checkLabels(
+      Map<String, String> savedLabels, List<TypeBinding> bindings, Catalog catalog, String hint) {
     savedLabels.forEach((id, savedLabel) -> {
       for (UserType type : catalog.userTypes()) {
         String currentLabel = type.labelsById().getOrDefault(id, savedLabel);
-        if (!currentLabel.equals(savedLabel) && type.labels().contains(savedLabel)) {
+        if (!currentLabel.equals(savedLabel)
+            && type.labels().contains(savedLabel)
+            && bindings.stream().noneMatch(binding -> hasSameLabels(binding, type))) {
           throw new QueryException(
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
               "a label of enum %s was renamed, and another label has its name now; %s"
@@ -113,6 +118,17 @@ public final class EnumLabelBindings {
         }
       }
     });
+  }
+
+  /**
+   * Returns whether {@code type} and its first source have the labels of {@code binding}, in the
+   * same order. A label cannot be dropped or moved, so each then has its saved name, even if the
+   * restore of a dump has assigned its ID to another.
+   */
+  private static boolean hasSameLabels(TypeBinding binding, UserType type) {
+    return binding.key().equals("TYPE " + type.name())
+        && binding.labels().equals(type.labels())
+        && Set.copyOf(binding.labelsById().values()).equals(Set.copyOf(type.labelsById().values()));
   }
 
   private static Map<String, String> collectLabels(

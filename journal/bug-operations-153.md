@@ -1,0 +1,15 @@
+# operations-153: a saved view with an enum constant failed after its source was restored from a dump (partly open)
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** An enum had a label from `ADD VALUE ... BEFORE`, and the restore gave the type its previous OID. From the node's next restart, the view failed with 55000, although no label was renamed.
+
+**Cause.** `EnumLabelBindings` identifies a label by its source and OIDs. A restore assigns them again in sort order, so the saved OID belonged to another label.
+
+**Fix.** The OIDs are not compared if the enum has the saved labels in the saved order, also at its first source. PostgreSQL cannot drop or move a label, so none can have another name then. Temporary tables share the check.
+
+**Open.** If the enum has also gained or renamed a label since the view was saved, the new OIDs cannot be told from a rename that reuses the name. The view then fails until it is replaced.
+
+**Test.** `RestoredEnumTest`; its `viewSurvivesARestoreWithALabelAddedSinceItWasSaved` is expected to fail.
+
+**Cost.** None.
