@@ -2,6 +2,7 @@ package io.crosswind.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosswind.server.IntermittentFailure;
 import io.crosswind.server.postgres.TestPostgres;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -62,6 +63,26 @@ class MixedConfigurationTest {
 
       TestPostgres.waitUntil(() -> cluster.runQuery(0, "SELECT 1 FROM orders LIMIT 1").equals("1"));
       assertThat(membership.getGatewayEpoch("sales")).isEqualTo(epoch);
+    }
+  }
+
+  @Test
+  @IntermittentFailure("a node with the previous file still reports the server as reachable")
+  void gatewayStaysIfOnlyItsFileHasARoleThatCannotLogIn() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(2)) {
+      cluster.waitForGateways();
+      assertThat(cluster.runQuery(0, "SELECT 1 FROM orders LIMIT 1")).isEqualTo("1");
+      var membership = cluster.getCluster(0).getMembership();
+      long epoch = membership.getGatewayEpoch("sales");
+
+      cluster.updateConfig(
+          1, text -> text.replaceAll("//reader(@[^/]*/sales)", "//second_reader$1"));
+
+      long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(15);
+      while (System.nanoTime() - deadlineNanos < 0) {
+        assertThat(membership.getGatewayEpoch("sales")).isEqualTo(epoch);
+        Thread.sleep(100);
+      }
     }
   }
 

@@ -373,6 +373,61 @@ class UpgradeTest {
         "CREATE OR REPLACE VIEW gold_count AS SELECT count(*) + 1 AS total FROM gold_orders");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the grants are derived from the query's text, which no longer parses",
+      withExceptions = AssertionError.class)
+  void servesAResultOfEarlierReleaseAfterItsEnumLabelIsRenamed() throws Exception {
+    assertResultSurvivesSourceChange(
+        "SELECT id FROM crm.notes WHERE status = 'sent'",
+        "ALTER TYPE status RENAME VALUE 'sent' TO 'shipped'");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "0.2.0 did not record that the query read its tables through a granted view",
+      withExceptions = AssertionError.class)
+  void servesAResultOfEarlierReleaseWithAGrantedViewAfterAColumnIsRenamed() throws Exception {
+    assertResultSurvivesSourceChange(
+        "SELECT count(note) FROM gold_orders, crm.notes",
+        "ALTER TABLE notes RENAME note TO remark");
+  }
+
+  /** {@code sourceDdl} must make the analysis of {@code sql} fail. */
+  private static void assertResultSurvivesSourceChange(String sql, String sourceDdl)
+      throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1)) {
+      cluster
+          .getSource()
+          .executeScript(
+              "crm",
+              "CREATE TYPE status AS ENUM ('sent'); CREATE TABLE notes AS SELECT 1 AS id, 'x' AS note, 'sent'::status AS status");
+      Path usersFile = upgradeWithUsers(cluster, text -> text);
+      cluster.waitUntilReady(0);
+      OutdatedUsersFileTest.writeUser(
+          usersFile, "analyst", TestCluster.PASSWORD, "gold_orders", "crm.notes");
+      try (var client = new ApiClient(cluster, 0, "analyst", TestCluster.PASSWORD)) {
+        JsonNode report = client.getPath(client.waitForQuery(client.postSql(sql))).parseJson();
+        String path =
+            "/v1/queries/%s/results"
+                .formatted(copyQueryWithoutAccess(cluster, report.path("id").asText()));
+        JsonNode expectedPage =
+            await()
+                .atMost(Duration.ofSeconds(30))
+                .until(() -> client.getPath(path).parseJson(), page -> page.has("rows"));
+
+        cluster.getSource().executeScript("crm", sourceDdl);
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(
+                () -> client.postSql(sql).body(),
+                body -> body.contains("22P02") || body.contains("42703"));
+
+        assertThat(client.getPath(path).parseJson()).isEqualTo(expectedPage);
+      }
+    }
+  }
+
   private static void assertResultSurvivesViewChange(String viewChangeSql) throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(1)) {
       Path usersFile = upgradeWithUsers(cluster, text -> text);
