@@ -8,5 +8,6 @@
 | A finished statement moves to a replica | Possible. Its descendants get new IDs, so no rows of two snapshots meet. | Reading only |
 | A lost node stops all reviews | Fixed (bug-history-33.md). | Reading only |
 | A switch can fail a query with 0A000 for a source's cast | Possible where a node must evaluate the cast; an error, not a wrong answer. | Reading only |
-| Refusals beside a free relay; too many keys count as a transient failure | Not examined. Neither can change an answer. | |
+| Too many keys count as a transient failure | Reproduced and fixed: bug-overload-43.md | Run |
+| Refusals beside a free relay | Not examined. It cannot change an answer. | |
 | A query switches six times within seconds | Up to four seen, while both servers of a source were filling with blocked statements: a review moves the queued statement by reported loads, and late binding moves it back. Fixed: bug-switching-lead-late-binding.md | The log of `LateBindingTest` |

@@ -27,7 +27,7 @@ public record QueryError(
     NO_REACHABLE_SERVER,
     /** A node has other versions of PostgreSQL, ICU or the C library than the coordinator. */
     LIBRARY_MISMATCH,
-    /** The keys or rows that a statement sends to a source do not fit into the node's memory. */
+    /** The keys or rows that a statement sends to a source exceed the memory or the limit. */
     OVERSIZED_PARAMETERS,
     /** A partition has a row outside its declared values. */
     PARTITION_GUARD

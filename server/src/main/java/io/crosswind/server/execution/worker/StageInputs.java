@@ -31,7 +31,7 @@ final class StageInputs {
                   SqlState.PROGRAM_LIMIT_EXCEEDED,
                   "the plan would send %d bytes of keys to a source; the limit is %d"
                       .formatted(byteCount, MAX_PARAMETER_BYTES))
-              .withKind(QueryError.Kind.TRANSIENT));
+              .withCause(QueryError.Cause.OVERSIZED_PARAMETERS));
     }
     List<Batch> batches = new ArrayList<>();
     spools.forEach(
