@@ -13,4 +13,13 @@ A stage below both limits still runs in Java, as does one that PostgreSQL cannot
 
 **Test.** `SmallHeapTest.windowReservesComputedArgumentsAndStates` and `windowReservesTheResultOfEachCall`; `StageIsolationTest`.
 
-**Cost.** Windows move to PostgreSQL at smaller sizes. After a node failure, large stages wait for their complete inputs and run at PostgreSQL's speed. Not measured.
+**Cost.** Windows move to PostgreSQL at smaller sizes. After a node failure, large stages wait for their complete inputs and run at PostgreSQL's speed. That was not measured.
+
+The `lag` query, on one node with three cores and a heap of 1 GB, beside one PostgreSQL 15 with all rows on the same cores:
+
+| Calls | Crosswind, s | PostgreSQL, s |
+|---|---|---|
+| 6 | 7.4, as the node's first query | 4.5 |
+| 36, two runs | 18.6, 18.9 | 19.0, 20.7 |
+
+Each run restarted in the private PostgreSQL. With 36 calls that took about 1 s, including the scans, and the rest was spent there. The query thus runs at PostgreSQL's speed, which on a slower machine can exceed the 25 s that its reproduction allows.
