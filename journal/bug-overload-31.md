@@ -23,6 +23,6 @@ With the fix, goodput was 91 to 104% of the capacity in those runs. `steady` and
 
 **Test.** `OperatorSlotsTest.stagesThatRanOutOfMemoryTogetherRunOneAtATimeUntilThePermitExpires` and `SiteMonitorTest.exclusiveStageTakesEverySlotInTheBacklog`.
 
-**Cost.** Such a stage waits for its complete inputs, even if it is smaller than the one that failed. With many cores and little memory, parallel restarts in PostgreSQL may have had a higher throughput; that was not measured.
+**Cost.** Such a stage waits for its complete inputs, even if it is smaller than the one that failed; see bug-overload-41.md and bug-overload-42.md. With many cores and little memory, parallel restarts in PostgreSQL may have had a higher throughput; that was not measured.
 
 **What remains.** Of the two late queries at 5x, one had switched plans, and the other ran its window at a source for 13 s instead of 3 s. A node also learns a shape only from a failure, so its first overload can still accept too much, as `OpenOverloadBugsTest.newNodeRefusesLargeQueriesAtOnceOrAnswersThemInTime` tests.

@@ -14,4 +14,4 @@ The leads come from an independent test of memory and admission. Runs had one no
 | Aborting a statement closes a connection that other users' statements share | By design: a cancellation waits for the earlier statements, and the later ones are sent again (source-pipelining.md) | Read |
 | A link with a bandwidth cap | Between nodes it held at 2x, 5x and 10x. From a source to its gateway it fails at 10x, which is open: bug-K35.md. See admission-overload-matrix.md. | Run |
 | The remaining limits of docs/clients.md | Not tried | |
-| Exclusive stages (bug-overload-31.md) count as backlog while they wait for inputs, and delay small queries of their shape | Unconfirmed. Behind a source's lock, 10 of 16 queries were refused, against none before that fix. Queries of 2 s took up to 42 s; the earlier build's run timed out. | Run once |
+| Exclusive stages (bug-overload-31.md) count as backlog while they wait for inputs, and delay small queries of their shape | Both confirmed. The delay is fixed (bug-overload-41.md), and the backlog is open (bug-overload-42.md). | Three runs each, with a control |

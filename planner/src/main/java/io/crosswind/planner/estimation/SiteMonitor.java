@@ -200,9 +200,9 @@ public final class SiteMonitor {
     stage.isChunked = false;
   }
 
-  /** Notes that stages like {@code stage} run one at a time, so that each takes every slot. */
-  public void markExclusive(TrackedStage stage) {
-    stage.isExclusive = true;
+  /** Notes whether stages like {@code stage} run one at a time, so that each takes every slot. */
+  public void setExclusive(TrackedStage stage, boolean isExclusive) {
+    stage.isExclusive = isExclusive;
   }
 
   public void recordProgress(double nowSeconds, TrackedStage stage, StageProgress progress) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SiteMonitorTest {
   private static final Quantity SECONDS = Quantity.Kind.STARTUP_SECONDS.of(7);
@@ -47,9 +48,27 @@ class SiteMonitorTest {
 
   @Test
   void exclusiveStageTakesEverySlotInTheBacklog() {
-    site.markExclusive(site.addStage(nowSeconds, estimateWork(PRIOR)));
+    SiteMonitor.TrackedStage stage = site.addStage(nowSeconds, estimateWork(PRIOR));
 
+    site.setExclusive(stage, /* isExclusive= */ true);
     assertThat(site.getState(nowSeconds, 6).backlog().countStages()).isEqualTo(6);
+
+    site.setExclusive(stage, /* isExclusive= */ false);
+    assertThat(site.getState(nowSeconds, 6).backlog().countStages()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a stage that is blocked at a source counts as if it were queued at the node",
+      withExceptions = AssertionError.class)
+  void exclusiveStageThatWaitsForItsInputsDoesNotTakeEverySlot() {
+    SiteMonitor.TrackedStage stage = site.addStage(nowSeconds, estimateWork(PRIOR));
+    site.setExclusive(stage, /* isExclusive= */ true);
+    nowSeconds += 30;
+    site.recordProgress(
+        nowSeconds, stage, new StageProgress(StageProgress.State.WAITING, 0, 0, 30, 0, 0, 0));
+
+    assertThat(site.getState(nowSeconds, 6).backlog().countStages()).isLessThanOrEqualTo(1);
   }
 
   @Test

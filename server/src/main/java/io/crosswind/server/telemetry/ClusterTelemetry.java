@@ -178,8 +178,8 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
       }
 
       @Override
-      public void markExclusive() {
-        startedTracker.markExclusive();
+      public void setExclusive(boolean isExclusive) {
+        startedTracker.setExclusive(isExclusive);
       }
     };
   }

@@ -43,9 +43,9 @@ final class NodeMonitor {
       }
 
       @Override
-      public void markExclusive() {
+      public void setExclusive(boolean isExclusive) {
         synchronized (NodeMonitor.this) {
-          site.markExclusive(tracked);
+          site.setExclusive(tracked, isExclusive);
         }
       }
     };

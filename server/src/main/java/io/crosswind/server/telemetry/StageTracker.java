@@ -16,6 +16,6 @@ public interface StageTracker {
   /** Notes that a chunked stage runs as one statement, which the scan schedule does not report. */
   default void markUnchunked() {}
 
-  /** Notes that the stage queues for the whole operator memory of its node. */
-  default void markExclusive() {}
+  /** Notes whether the stage queues for the whole operator memory of its node. */
+  default void setExclusive(boolean isExclusive) {}
 }

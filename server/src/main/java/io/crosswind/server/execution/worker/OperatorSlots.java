@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /**
  * Limits the Java stages that join, group or sort at once, because each needs megabytes even if it
@@ -29,7 +30,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  *
  * <p>Stages whose state cannot spill may each fit into memory alone, and all fail together. Once
  * one has failed beside another large stage, the stages of its shape are <i>exclusive</i>: they run
- * one at a time. See journal/bug-overload-31.md.
+ * one at a time, unless their inputs are much smaller than its own. See journal/bug-overload-31.md.
  */
 final class OperatorSlots {
   private static final long HEAP_BYTES_PER_STAGE = 128 << 20;
@@ -51,12 +52,17 @@ final class OperatorSlots {
   private static final Duration EXCLUSIVE_SHAPE_LIFETIME = Duration.ofMinutes(10);
   private static final int MAX_EXCLUSIVE_SHAPE_COUNT = 1000;
 
-  private final Cache<List<Object>, Boolean> exclusiveShapes =
+  /** A stage with less than this fraction of the failed stage's input bytes is not exclusive. */
+  private static final double MIN_EXCLUSIVE_INPUT_FRACTION = 0.25;
+
+  /** For each shape, the input byte count of its last stage that ran out of memory. */
+  private final Cache<List<Object>, Long> exclusiveShapes =
       Caffeine.newBuilder()
           .expireAfterWrite(EXCLUSIVE_SHAPE_LIFETIME)
           .maximumSize(MAX_EXCLUSIVE_SHAPE_COUNT)
           .executor(Runnable::run)
           .build();
+
   private final ExpiringPermits exclusivePermits = new ExpiringPermits(1, EXCLUSIVE_PERMIT_TIMEOUT);
   private final AtomicInteger runningLargeStageCount = new AtomicInteger();
   private final AtomicInteger startedLargeStageCount = new AtomicInteger();
@@ -99,14 +105,15 @@ final class OperatorSlots {
 
   /**
    * Runs {@code action} when {@code stage} may start. Calls {@code onQueued} if it must queue, and
-   * {@code onExclusive} if it is exclusive.
+   * {@code onExclusive} with true if its shape is exclusive, then with false if its complete inputs
+   * exempt it.
    */
   void runStage(
       Stage stage,
       List<List<Spool>> inputs,
       String user,
       Runnable onQueued,
-      Runnable onExclusive,
+      Consumer<Boolean> onExclusive,
       Runnable action,
       CancellationToken cancellation) {
     var request = new Request(stage, inputs, user, onQueued, cancellation, System.nanoTime());
@@ -127,18 +134,49 @@ final class OperatorSlots {
           });
     }
     if (!hasRun.get()) {
-      onExclusive.run();
+      onExclusive.accept(true);
       if (!inputs.isEmpty()) {
         cancellation.await(StageInputs.watchInputs(stage, inputs));
       }
-      request.runWithPermit(
-          exclusivePermits,
-          () -> runInSlot(request, () -> runAndRecordMemoryFailure(request, action)));
+      Runnable recordingAction = () -> runAndRecordMemoryFailure(request, action);
+      if (hasExemptInputs(request)) {
+        onExclusive.accept(false);
+        runLargeStage(request, recordingAction);
+      } else {
+        request.runWithPermit(exclusivePermits, () -> runInSlot(request, recordingAction));
+      }
     }
   }
 
   private boolean isExclusive(Request request) {
     return exclusiveShapes.getIfPresent(request.computeShape()) != null;
+  }
+
+  /** The inputs of {@code request} must be complete. */
+  private boolean hasExemptInputs(Request request) {
+    Long failedByteCount = exclusiveShapes.getIfPresent(request.computeShape());
+    return failedByteCount != null
+        && StageInputs.countBytes(request.inputs())
+            < MIN_EXCLUSIVE_INPUT_FRACTION * failedByteCount;
+  }
+
+  /** A stage can fail before its inputs are complete, so their size is updated when they are. */
+  private void recordExclusiveShape(Request request) {
+    List<Object> shape = request.computeShape();
+    List<List<Spool>> inputs = request.inputs();
+    long partialByteCount = StageInputs.countBytes(inputs);
+    exclusiveShapes.put(shape, partialByteCount);
+    if (!inputs.isEmpty()) {
+      // A spool completes under its lock, and countBytes takes the locks of the others.
+      var _ =
+          StageInputs.watchInputs(request.stage(), inputs)
+              .thenRunAsync(
+                  () ->
+                      exclusiveShapes
+                          .asMap()
+                          .replace(shape, partialByteCount, StageInputs.countBytes(inputs)),
+                  Thread::startVirtualThread);
+    }
   }
 
   /** A stage that runs out of memory alone gains nothing from being exclusive. */
@@ -152,7 +190,7 @@ final class OperatorSlots {
         if (hasStartedAlone && startedLargeStageCount.get() == startNumber) {
           exclusiveShapes.invalidate(request.computeShape());
         } else {
-          exclusiveShapes.put(request.computeShape(), true);
+          recordExclusiveShape(request);
         }
       }
       throw failure;

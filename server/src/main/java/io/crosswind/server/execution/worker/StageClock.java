@@ -31,8 +31,8 @@ final class StageClock implements StatementListener {
     this.tracker = tracker;
   }
 
-  void markExclusive() {
-    tracker.markExclusive();
+  void setExclusive(boolean isExclusive) {
+    tracker.setExclusive(isExclusive);
   }
 
   void markReady() {

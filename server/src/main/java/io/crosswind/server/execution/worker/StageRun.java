@@ -425,7 +425,7 @@ final class StageRun {
             inputs,
             context.user(),
             clock::markReady,
-            clock::markExclusive,
+            clock::setExclusive,
             action,
             operatorCancellation);
       } else {

@@ -6,17 +6,28 @@ import static org.awaitility.Awaitility.await;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.Projection;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.batch.BatchBuilder;
+import io.crosswind.server.batch.Spool;
+import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,6 +37,8 @@ class OperatorSlotsTest {
 
   private final CompletableFuture<Boolean> testEnd = new CompletableFuture<>();
   private final AtomicInteger exclusiveStageCount = new AtomicInteger();
+
+  @TempDir Path directory;
 
   @AfterEach
   void finishStages() {
@@ -66,6 +79,34 @@ class OperatorSlotsTest {
   }
 
   @Test
+  void stageWithMuchSmallerInputsThanTheFailedOneIsNotExclusive() {
+    runOutOfMemoryBesideAnotherStage(createFinishedInput(1000));
+
+    assertThat(runsExclusively(createFinishedInput(100))).isFalse();
+    assertThat(runsExclusively(createFinishedInput(500))).isTrue();
+  }
+
+  @Test
+  void exemptStageThatRunsOutOfMemoryMakesItsSizeExclusive() {
+    runOutOfMemoryBesideAnotherStage(createFinishedInput(1000));
+    runOutOfMemoryBesideAnotherStage(createFinishedInput(100));
+
+    assertThat(runsExclusively(createFinishedInput(100))).isTrue();
+  }
+
+  @Test
+  void inputThatArrivesAfterTheFailureCountsAsTheFailedStagesSize() {
+    Spool input = createInput(100);
+    runOutOfMemoryBesideAnotherStage(input);
+    assertThat(runsExclusively(createFinishedInput(100))).isTrue();
+
+    appendRows(input, 900);
+    input.finish();
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> !runsExclusively(createFinishedInput(100)));
+  }
+
+  @Test
   void heapLimitsTheStagesThatHaveTurnedOutLong() {
     AtomicInteger startedCount = submitEndlessStages(20, 0.5);
     await().atMost(Duration.ofMinutes(1)).until(() -> startedCount.get() >= 5);
@@ -97,11 +138,46 @@ class OperatorSlotsTest {
     await().atMost(Duration.ofSeconds(20)).until(start::isDone);
   }
 
+  private Spool createInput(int rowCount) {
+    Spool input = new SpoolFactory(directory, 16 << 20, 16 << 20).createSpool();
+    appendRows(input, rowCount);
+    return input;
+  }
+
+  private Spool createFinishedInput(int rowCount) {
+    Spool input = createInput(rowCount);
+    input.finish();
+    return input;
+  }
+
+  private static void appendRows(Spool input, int rowCount) {
+    BatchBuilder.createBatches(1, Collections.nCopies(rowCount, List.of("value")))
+        .forEach(input::append);
+  }
+
+  /** Runs a stage over {@code input}, and returns whether it was exclusive at its start. */
+  private boolean runsExclusively(Spool input) {
+    var isExclusive = new AtomicBoolean();
+    runStage("ann", 0.5, List.of(input), isExclusive::set, () -> {});
+    return isExclusive.get();
+  }
+
+  private void runOutOfMemoryBesideAnotherStage(Spool input) {
+    runStage(0.5, () -> runOutOfMemory(List.of(input)));
+  }
+
   private void runOutOfMemory() {
+    runOutOfMemory(List.of());
+  }
+
+  private void runOutOfMemory(List<Spool> inputs) {
     var failure = new QueryException(SqlState.OUT_OF_MEMORY, "a window partition needs 200 MB");
     assertThatThrownBy(() ->
             runStage(
+                "ann",
                 0.5,
+                inputs,
+                this::countExclusiveStage,
                 () -> {
                   throw failure;
                 }))
@@ -133,19 +209,39 @@ class OperatorSlotsTest {
   }
 
   private void runStage(String user, double idleSeconds, Runnable action) {
+    runStage(user, idleSeconds, List.of(), this::countExclusiveStage, action);
+  }
+
+  private void countExclusiveStage(boolean isExclusive) {
+    exclusiveStageCount.addAndGet(isExclusive ? 1 : -1);
+  }
+
+  private void runStage(
+      String user,
+      double idleSeconds,
+      List<Spool> inputs,
+      Consumer<Boolean> onExclusive,
+      Runnable action) {
+    var input =
+        new Input(
+            List.of(1L),
+            Projection.ofAllColumns(1),
+            List.of(ValueType.of("text")),
+            /* isRequired= */ false,
+            List.of());
     Stage stage =
         Stage.create(
             new Site.Node("n0", 0),
             new Operation.LocalSql(""),
-            List.of(),
+            Collections.nCopies(inputs.size(), input),
             1,
             new WorkEstimate(1, new WorkEstimate.Work(1, 10, idleSeconds), 0.7));
     slots.runStage(
         stage,
-        List.of(),
+        inputs.stream().map(List::of).toList(),
         user,
         () -> {},
-        exclusiveStageCount::incrementAndGet,
+        onExclusive,
         action,
         new CancellationToken());
   }
