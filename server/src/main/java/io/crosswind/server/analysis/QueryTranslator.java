@@ -13,12 +13,10 @@ import io.crosswind.planner.algebra.Relation.Sort;
 import io.crosswind.planner.algebra.Relation.Values;
 import io.crosswind.planner.algebra.Relation.Window;
 import io.crosswind.planner.algebra.Relations;
-import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.SortKey;
-import io.crosswind.planner.algebra.Volatility;
 import io.crosswind.planner.algebra.WindowCall;
 import io.crosswind.planner.algebra.WindowFrame;
 import io.crosswind.planner.rules.VolatileWindowKeys;
@@ -42,14 +40,6 @@ import org.jspecify.annotations.Nullable;
 /** Translates one {@code QUERY}, clause by clause in the order of evaluation. */
 final class QueryTranslator {
   private static final int WITH_TIES = 1;
-  private static final Routine VOLATILE_NULL_COUNT =
-      new Routine(
-          Routine.Syntax.FUNCTION,
-          "num_nulls",
-          "pg_num_nulls",
-          List.of(),
-          Volatility.VOLATILE,
-          false);
 
   private final TreeTranslator translator;
   private final Scope scope;
@@ -138,16 +128,7 @@ final class QueryTranslator {
         window,
         operator -> Relations.listDefinedVariables(operator).forEach(outerVariables::remove));
     relation =
-        Relations.filter(
-            relation,
-            outerVariables.stream()
-                .map(variable ->
-                    new TemplateBuilder("(pg_catalog.num_nulls(")
-                        .addOperand(variable)
-                        .addText(") IS NOT NULL)")
-                        .addRoutine(VOLATILE_NULL_COUNT)
-                        .build(Scalar.BOOLEAN))
-                .toList());
+        Relations.filter(relation, VolatileValues.createCorrelationConditions(outerVariables));
   }
 
   /**
