@@ -313,9 +313,10 @@ final class ExpressionTranslator {
   private Scalar translateRowComparison(TreeNode node, Scope scope) {
     List<Scalar> lefts = translateAll(node.getNodes("largs"), scope);
     List<Scalar> rights = translateAll(node.getNodes("rargs"), scope);
+    // The list is empty in the arguments of JSON_TABLE, to which PostgreSQL assigns no collations.
     List<Long> collations = node.getNumbers("inputcollids");
     var coercions = new Coercions(translator.catalog);
-    for (int index = 0; index < lefts.size(); index++) {
+    for (int index = 0; index < collations.size(); index++) {
       List<Scalar> pair =
           coercions.unifyCollations(
               List.of(lefts.get(index), rights.get(index)), collations.get(index));
@@ -332,7 +333,10 @@ final class ExpressionTranslator {
             .addText("))")
             .build(Types.BOOLEAN);
     Comparator comparator = operators.getFirst().comparator();
-    if (comparator == null || !isRepeatable(lefts.getFirst()) || !isRepeatable(rights.getFirst())) {
+    if (comparator == null
+        || collations.isEmpty()
+        || !isRepeatable(lefts.getFirst())
+        || !isRepeatable(rights.getFirst())) {
       return test;
     }
     // The implied bound on the first field is one that estimates and rules understand.

@@ -3,6 +3,7 @@ package io.crosswind.server.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosswind.server.node.TestCluster;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import org.junit.jupiter.api.Test;
@@ -11,11 +12,7 @@ import org.junit.jupiter.api.Test;
 class JsonTableTest {
   @Test
   void arrayAndFormattedColumnsMatchPostgres() throws Exception {
-    Path binaryDirectory =
-        Path.of(System.getProperty("crosswind.home"), ".tools/postgresql-18/bin");
-    try (TestCluster cluster =
-            TestCluster.startWithConfig(
-                sections -> sections + "postgres: {bin_dir: '%s'}\n".formatted(binaryDirectory));
+    try (TestCluster cluster = startCluster();
         Connection connection = cluster.connect(0, "root")) {
       String sql =
           """
@@ -27,5 +24,27 @@ class JsonTableTest {
       assertThat(TestCluster.queryRows(connection, sql))
           .containsExactly("{1,2}|[1, 2]|\"1\"|{1}|1");
     }
+  }
+
+  @Test
+  void passesRowComparisons() throws Exception {
+    try (TestCluster cluster = startCluster();
+        Connection connection = cluster.connect(0, "root")) {
+      String sql =
+          """
+          SELECT t.* FROM customers, JSON_TABLE('{}', '$'
+            PASSING (id, 2) < (2, 1) AS x, (id::text, 2) < ('2', 3) AS y
+            COLUMNS (a boolean PATH '$x', b boolean PATH '$y')) t
+          WHERE id <= 3 ORDER BY id\
+          """;
+      assertThat(TestCluster.queryRows(connection, sql)).containsExactly("t|t", "f|t", "f|f");
+    }
+  }
+
+  private static TestCluster startCluster() throws IOException {
+    Path binaryDirectory =
+        Path.of(System.getProperty("crosswind.home"), ".tools/postgresql-18/bin");
+    return TestCluster.startWithConfig(
+        sections -> sections + "postgres: {bin_dir: '%s'}\n".formatted(binaryDirectory));
   }
 }
