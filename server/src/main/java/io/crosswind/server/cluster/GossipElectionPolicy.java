@@ -28,11 +28,49 @@ record GossipElectionPolicy(GossipMembership membership) implements ElectionPoli
             .isEmpty()
         && membership.listCommittedPositions().stream()
             .noneMatch(committed -> supersedes(committed, lastPosition))
-        && membership.findStatus(membership.getLocalNode()).stream()
-            .flatMap(status -> status.role().activeVoters().stream())
+        && getActiveVoters().stream()
             .filter(node -> !node.equals(membership.getLocalNode()))
             .noneMatch(node -> mayHaveNewerLog(node, lastPosition, isLocalLogIncomplete))
-        && (!isLocalLogIncomplete || membership.isVoterRunning(membership.getLocalNode()));
+        && (!isLocalLogIncomplete || membership.isVoterRunning(membership.getLocalNode()))
+        && !mayPredateConfiguredVoters(lastPosition);
+  }
+
+  /**
+   * A backup from before a change of voters elects by its old list, whose majority need not overlap
+   * one of the current voters. If the lists differ, a majority of the configured voters must
+   * therefore be up without a newer log. A process that has seen a leader of the log knows that
+   * leader's commits, which exclude such a backup.
+   */
+  private boolean mayPredateConfiguredVoters(LogPosition lastPosition) {
+    String localNode = membership.getLocalNode();
+    Set<String> voters = Set.copyOf(membership.listConfiguredVoters());
+    return !membership.hasSeenLeader(lastPosition.logId())
+        && !getActiveVoters().equals(voters)
+        && voters.stream()
+                .filter(node -> node.equals(localNode) || hasNoNewerVoterLog(node, lastPosition))
+                .count()
+            <= voters.size() / 2;
+  }
+
+  /**
+   * Returns false if {@code node} is down or reports no position for its log. Ignores the entries
+   * of a node that is still being added, because they count for no commit.
+   */
+  private boolean hasNoNewerVoterLog(String node, LogPosition lastPosition) {
+    NodeStatus.Role role = membership.findStatus(node).map(NodeStatus::role).orElse(null);
+    return role != null
+        && (!role.hasLog()
+            || findLastPosition(role)
+                .filter(position ->
+                    !supersedes(position, lastPosition) || !role.activeVoters().contains(node))
+                .isPresent());
+  }
+
+  private Set<String> getActiveVoters() {
+    return membership
+        .findStatus(membership.getLocalNode())
+        .map(status -> status.role().activeVoters())
+        .orElse(Set.of());
   }
 
   /** The stored log may be a backup from before the other voters were added. */
@@ -117,11 +155,7 @@ record GossipElectionPolicy(GossipMembership membership) implements ElectionPoli
 
   /** Returns whether a majority may hold entries after {@code preUpgradeTerm} in another log. */
   private boolean mayHaveForkedMajority(long upgradedLogId, long preUpgradeTerm) {
-    Set<String> voters =
-        membership
-            .findStatus(membership.getLocalNode())
-            .map(status -> status.role().activeVoters())
-            .orElse(Set.of());
+    Set<String> voters = getActiveVoters();
     long unforkedCount =
         voters.stream()
             .flatMap(node -> membership.findStatus(node).stream())

@@ -57,6 +57,7 @@ final class GossipMembership implements Membership {
       SerialExecutors.createExecutor("membership-listeners", 1);
   private volatile ClusterConfig config;
   private volatile long logId;
+  private volatile long lastLeaderLogId;
   private volatile BooleanSupplier isLogComplete = () -> true;
   private volatile boolean isStopping;
   private volatile Optional<String> diskProblem = Optional.empty();
@@ -276,13 +277,42 @@ final class GossipMembership implements Membership {
         || hasBeenAliveFor(localNode, startupTimeout);
   }
 
-  /** Returns the live node that claims leadership in the highest term. */
+  /**
+   * Returns the live node that claims leadership in the highest term. One that {@link
+   * #mayLeadMinority} ranks last, because the terms of diverged logs are unrelated.
+   */
   @Override
   public Optional<String> findLeader() {
     return listNodes().stream()
         .map(NodeConfig::id)
         .filter(node -> getLeaderTerm(node) > 0)
-        .max(Comparator.comparingLong(this::getLeaderTerm));
+        .max(
+            Comparator.comparing((String node) -> !mayLeadMinority(node))
+                .thenComparingLong(this::getLeaderTerm));
+  }
+
+  /**
+   * Returns whether the log of {@code leader} lists other voters than the configuration, while most
+   * configured voters are down or have a log that does not list the same voters as that leader's.
+   */
+  boolean mayLeadMinority(String leader) {
+    Set<String> configuredVoters = Set.copyOf(listConfiguredVoters());
+    Set<String> leaderVoters =
+        findStatus(leader).map(status -> status.role().activeVoters()).orElse(Set.of());
+    return !leaderVoters.equals(configuredVoters)
+        && configuredVoters.stream()
+                .filter(node ->
+                    findStatus(node)
+                        .map(NodeStatus::role)
+                        .map(role -> role.hasLog() && !role.activeVoters().equals(leaderVoters))
+                        .orElse(true))
+                .count()
+            > configuredVoters.size() / 2;
+  }
+
+  /** Returns whether the last leader that this process has heard from led {@code leaderLogId}. */
+  boolean hasSeenLeader(long leaderLogId) {
+    return leaderLogId != 0 && leaderLogId == lastLeaderLogId;
   }
 
   /** Includes a leader that {@code raft} follows before it has committed and claimed its role. */
@@ -436,6 +466,9 @@ final class GossipMembership implements Membership {
       return;
     }
     status.committedPositions().forEach(this::recordCommit);
+    if (status.role().leaderTerm() > 0) {
+      lastLeaderLogId = status.role().logId();
+    }
     if (previous == null || !isSameProcess || !previous.isUp()) {
       peers.put(node, new Peer(status, System.nanoTime(), true, System.nanoTime()));
       LOGGER.info("node {} is up", node);

@@ -163,7 +163,7 @@ final class VoterSupervisor {
     String localNode = membership.getLocalNode();
     return membership
         .findLeader()
-        .filter(leader -> !leader.equals(localNode))
+        .filter(leader -> !leader.equals(localNode) && !membership.mayLeadMinority(leader))
         .flatMap(membership::findStatus)
         .map(NodeStatus::role)
         .filter(leader ->

@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,6 +42,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Voters whose files are old, damaged, or from another log. */
 class LogRecoveryTest {
   private static final String[] VOTERS = {"n0", "n1", "n2"};
+  private static final String[] FIVE_VOTERS = {"n0", "n1", "n2", "n3", "n4"};
   private static final String LARGE_SQL = "x".repeat(1 << 20);
 
   /** Exceeds both the reports that stay in memory and the log that a snapshot replaces. */
@@ -185,6 +187,122 @@ class LogRecoveryTest {
     startNodes("n1", "n2");
     assertSaved("acknowledged", VOTERS);
     saveOnAllVoters("later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void electsNoLeaderAmongTwoBackupsFromBeforeVotersWereAdded(boolean isUpgraded)
+      throws IOException {
+    addVotersAndRestoreTwoBackups(isUpgraded);
+
+    startNodes("n0", "n1");
+    assertNoLeader("n0");
+    startNodes("n3");
+    assertNoLeader("n0");
+    startNodes("n2", "n4");
+    assertSaved("acknowledged", FIVE_VOTERS);
+  }
+
+  @Test
+  void keepsTheLogOfTheMajorityIfTwoBackupsWereUpgradedWithTheirOldConfiguration()
+      throws IOException {
+    ClusterConfig config = addVotersAndRestoreTwoBackups(/* isUpgraded= */ true);
+    startRestoredVotersWithOldConfig(config);
+
+    cluster.updateConfig(config);
+    startNodes("n2", "n3", "n4");
+    waitForVoters(FIVE_VOTERS);
+    assertSaved("acknowledged", FIVE_VOTERS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no file of the two restored voters shows that voters were added",
+      withExceptions = AssertionError.class)
+  void keepsAQueryIfTwoOfFiveVotersAreRestoredWithTheirOldConfiguration() throws IOException {
+    startRestoredVotersWithOldConfig(addVotersAndRestoreTwoBackups(/* isUpgraded= */ false));
+    assertSaved("acknowledged", "n0", "n1");
+  }
+
+  @Test
+  @IntermittentFailure("both logs have the same ID, so Raft keeps that of the higher term")
+  void keepsTheLogOfAnIntactVoterIfTwoBackupsRanWithTheirOldConfiguration() throws IOException {
+    ClusterConfig config = addVotersAndRestoreTwoBackups(/* isUpgraded= */ false);
+    startRestoredVotersWithOldConfig(config);
+    assertThat(hasEntry("n2", "acknowledged")).isTrue();
+
+    cluster.updateConfig(config);
+    startNodes("n2");
+    assertThatNoException()
+        .isThrownBy(() ->
+            await()
+                .during(Duration.ofSeconds(5))
+                .atMost(Duration.ofSeconds(8))
+                .until(() -> hasEntry("n2", "acknowledged")));
+  }
+
+  @Test
+  void replacesADeadLeaderWhileNewVotersHaveNotStarted() throws IOException {
+    ClusterConfig config = startThreeOfFiveVoters();
+    cluster.updateConfig(config);
+    String leader =
+        await()
+            .atMost(TIMEOUT)
+            .until(getMembership("n0")::findLeader, Optional::isPresent)
+            .orElseThrow();
+    String[] followers =
+        Stream.of(VOTERS).filter(node -> !node.equals(leader)).toArray(String[]::new);
+
+    stopNodes(leader);
+    saveQuery(followers[0], "after failover", "SELECT 1");
+    assertSaved("first", followers);
+  }
+
+  /** Returns the configuration of five voters. The cluster's own lists the first three. */
+  private ClusterConfig startThreeOfFiveVoters() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 5, ", voter: true", "sources: []");
+    cluster =
+        new TestCluster(directory, ClusterTest.selectNodes(config, config.nodes().subList(0, 3)));
+    saveOnAllVoters("first");
+    return config;
+  }
+
+  /**
+   * Leaves five stopped voters, and returns their configuration. The logs of n0 and n1 list three
+   * voters, and have no ID if {@code isUpgraded}.
+   */
+  private ClusterConfig addVotersAndRestoreTwoBackups(boolean isUpgraded) throws IOException {
+    ClusterConfig config = startThreeOfFiveVoters();
+    if (isUpgraded) {
+      stopAndDeleteLogIds();
+    } else {
+      stopNodes(VOTERS);
+    }
+    createBackups("n0", "n1");
+    cluster.updateConfig(config);
+    startNodes(FIVE_VOTERS);
+    waitForVoters(FIVE_VOTERS);
+    stopNodes("n0", "n1");
+    saveQuery("n2", "acknowledged", "SELECT 1");
+    crashNodes("n2", "n3", "n4");
+    restoreBackups("n0", "n1");
+    return config;
+  }
+
+  /** Returns once n0 and n1 lead a log of three voters, in a higher term than that of the five. */
+  private void startRestoredVotersWithOldConfig(ClusterConfig config) throws IOException {
+    raiseTerms("n0", "n1");
+    cluster.updateConfig(ClusterTest.selectNodes(config, config.nodes().subList(0, 3)));
+    startNodes("n0", "n1");
+    saveQuery("n0", "diverged", "SELECT 1");
+  }
+
+  /** Raises the stored term as failed elections do, without appending an entry. */
+  private void raiseTerms(String... nodes) throws IOException {
+    for (String node : nodes) {
+      Path voteFile = listFiles(node, "raft-meta").getFirst();
+      Files.writeString(voteFile, Files.readString(voteFile).replaceFirst("term=\\d+", "term=100"));
+    }
   }
 
   @Test
@@ -413,11 +531,7 @@ class LogRecoveryTest {
     saveOnAllVoters("old");
     stopAndDeleteLogIds();
     createBackups("n0", "n1");
-    // Failed elections raise the term without appending an entry.
-    for (String node : VOTERS) {
-      Path voteFile = listFiles(node, "raft-meta").getFirst();
-      Files.writeString(voteFile, Files.readString(voteFile).replaceFirst("term=\\d+", "term=100"));
-    }
+    raiseTerms(VOTERS);
     startNodes(VOTERS);
     saveOnAllVoters("upgraded");
     stopNodes(VOTERS);
@@ -864,16 +978,21 @@ class LogRecoveryTest {
 
   /** Returns once each of the three voters has the query in a segment, and may vote. */
   private void saveOnAllVoters(String id) {
-    waitUntil(() ->
-        Stream.of(VOTERS)
-            .allMatch(node -> {
-              NodeStatus.Role role = getMembership(node).findStatus(node).orElseThrow().role();
-              return role.activeVoters().size() == VOTERS.length && role.isLogComplete();
-            }));
+    waitForVoters(VOTERS);
     saveQuery("n1", id, "SELECT 1");
     for (String node : VOTERS) {
       waitUntil(() -> hasEntry(node, id));
     }
+  }
+
+  /** Returns once each of {@code voters} has a complete log that lists that many voters. */
+  private void waitForVoters(String... voters) {
+    waitUntil(() ->
+        Stream.of(voters)
+            .allMatch(node -> {
+              NodeStatus.Role role = getMembership(node).findStatus(node).orElseThrow().role();
+              return role.activeVoters().size() == voters.length && role.isLogComplete();
+            }));
   }
 
   private boolean hasEntry(String node, String id) throws IOException {
