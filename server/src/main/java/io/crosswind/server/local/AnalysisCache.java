@@ -177,6 +177,7 @@ final class AnalysisCache {
             query.parameterTypes().subList(0, clientCount),
             query.tables(),
             query.relations(),
+            query.views(),
             schema.catalog(),
             List.of()));
   }

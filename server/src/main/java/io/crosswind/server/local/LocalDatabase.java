@@ -345,15 +345,18 @@ public final class LocalDatabase implements AutoCloseable {
                   ? new RestoredCatalog(catalog.schemaVersion(), catalog, List.of())
                   : restored;
           try {
-            if (!addedTables.isEmpty() || !queryCatalog.restoredTables().isEmpty()) {
+            boolean hasChangedViews =
+                !SchemaOverlay.listChangedViews(current.schema, context).isEmpty();
+            if (!addedTables.isEmpty()
+                || !queryCatalog.restoredTables().isEmpty()
+                || (isSubmitted && hasChangedViews)) {
               return current.server.analysisPool.useConnection(
                   new CancellationToken(),
                   connection ->
                       beginOverlay(current, connection, context, queryCatalog, addedTables)
                           .analyzeQuery(sql, parameterTypeOids, settings, context));
             }
-            return context.temporaryTables().isEmpty()
-                    && SchemaOverlay.listChangedViews(current.schema, context).isEmpty()
+            return context.temporaryTables().isEmpty() && !hasChangedViews
                 ? current.analyses.analyzeQuery(sql, parameterTypeOids, settings, current.schema)
                 : current.server.analysisPool.useConnection(
                     new CancellationToken(),
@@ -434,6 +437,10 @@ public final class LocalDatabase implements AutoCloseable {
         () -> {
           var overlay = new SchemaOverlay(current.analyzer, createViewEditor(connection), schema);
           overlay.hideAddedTables(addedTables);
+          // The result columns of an INSERT must keep the types of its first analysis.
+          if (!context.isInsert()) {
+            overlay.enableStageViewTypes();
+          }
           overlay.applyViews(context, replacedTables);
           return overlay;
         });

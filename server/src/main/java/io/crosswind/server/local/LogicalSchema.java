@@ -1,6 +1,8 @@
 package io.crosswind.server.local;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
@@ -10,6 +12,7 @@ import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.NamedRelation;
 import io.crosswind.server.query.ViewDefinition;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,7 +41,12 @@ record LogicalSchema(
   private static final Pattern TRANSIENT_SQL_STATE =
       Pattern.compile("08...|40P01|53100|53300|55P03|57P0[12]|58030");
 
-  record View(ViewDefinition definition, AnalyzedQuery query) {
+  /** {@code typeOids} has the row type of an installed view and its array type; otherwise none. */
+  record View(ViewDefinition definition, AnalyzedQuery query, Set<Long> typeOids) {
+    View(ViewDefinition definition, AnalyzedQuery query) {
+      this(definition, query, Set.of());
+    }
+
     List<Column> listColumns() {
       return query.columns().stream()
           .map(column -> new Column(column.name(), column.type(), false))
@@ -84,6 +92,46 @@ record LogicalSchema(
     return view == null
         ? new NamedRelation(name, null, List.of())
         : new NamedRelation(name, view.definition(), view.query().relations());
+  }
+
+  /** Returns the value of {@link AnalyzedQuery#views} for {@code tree}. */
+  List<ViewDefinition> listUsedViews(QueryTree tree) {
+    if (views.isEmpty()) {
+      return List.of();
+    }
+    Set<Long> typeOids = tree.listTypeOids();
+    Stream<TableName> rowTypeViews =
+        views.entrySet().stream()
+            .filter(view -> !Collections.disjoint(typeOids, view.getValue().typeOids()))
+            .map(Map.Entry::getKey);
+    List<TableName> names =
+        Stream.concat(findTables(tree.listValues("relid")).stream(), rowTypeViews)
+            .filter(name -> name.schema().equals(DEFAULT_SCHEMA) && views.containsKey(name))
+            .toList();
+    return Streams.stream(
+            Traverser.<TableName>forGraph(this::listInputViews).depthFirstPostOrder(names))
+        .map(name -> Objects.requireNonNull(views.get(name)).definition())
+        .toList();
+  }
+
+  /**
+   * Returns only names, because a view is not analyzed again when a row type's view is replaced.
+   */
+  List<TableName> listInputViews(TableName name) {
+    return Objects.requireNonNull(views.get(name)).query().views().stream()
+        .map(view -> ViewEditor.qualifyName(view.name()))
+        .filter(views::containsKey)
+        .toList();
+  }
+
+  /**
+   * Returns whether {@code view} is {@code other}, or uses its rows or a view's row type at any
+   * depth.
+   */
+  boolean dependsOn(TableName view, TableName other) {
+    return describeRelation(view).dependsOn(other)
+        || listInputViews(view).stream()
+            .anyMatch(input -> describeRelation(input).dependsOn(other));
   }
 
   /** Records that {@code name} could not be created, and returns the error for its readers. */

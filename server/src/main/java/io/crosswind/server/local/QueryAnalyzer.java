@@ -148,12 +148,18 @@ final class QueryAnalyzer {
         statement.parameterTypeOids().stream().map(oid -> getType(oid, -1)).toList(),
         algebra.tables(),
         relations,
+        schema.listUsedViews(tree),
         schema.catalog(),
         List.of());
   }
 
+  /** {@code collationOid} is 0 for no collation. */
+  ValueType getType(long typeOid, int modifier, long collationOid) {
+    return systemCatalog.getType(typeOid, modifier, collationOid);
+  }
+
   private ValueType getType(int typeOid, int modifier) {
-    return systemCatalog.getType(Integer.toUnsignedLong(typeOid), modifier, 0);
+    return getType(Integer.toUnsignedLong(typeOid), modifier, 0);
   }
 
   /** Parses the unchanged text, so that errors and their positions are PostgreSQL's own. */

@@ -134,6 +134,16 @@ record QueryTree(String nodeText, Set<Constant> clockLiterals) {
     return values;
   }
 
+  /** Returns the value of every field that may hold a type's OID, at any depth. */
+  Set<Long> listTypeOids() {
+    return TYPE_FIELD
+        .matcher(nodeText)
+        .results()
+        .flatMap(field -> OID.matcher(field.group()).results())
+        .map(oid -> Long.valueOf(oid.group()))
+        .collect(Collectors.toSet());
+  }
+
   boolean isFlagSet(String fieldName) {
     return nodeText.contains(" :" + fieldName + " true ");
   }

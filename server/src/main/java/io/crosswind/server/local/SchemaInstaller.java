@@ -280,16 +280,17 @@ final class SchemaInstaller {
     if (isConfigured) {
       inputViewNames.put(name, readInputViewNames(editor, name, schema));
     }
-    long oid =
-        editor
-            .queryCatalog("SELECT to_regclass($1)::oid", SqlText.quoteTableName(name))
-            .getFirst()
-            .getLong(0);
-    var view = new LogicalSchema.View(definition, RetainedQueries.releaseCatalog(query));
+    CommandResult.Row oids =
+        editor.queryCatalog(SchemaOverlay.OIDS_SQL, SqlText.quoteTableName(name)).getFirst();
+    var view =
+        new LogicalSchema.View(
+            definition,
+            RetainedQueries.releaseCatalog(query),
+            Set.of(oids.getLong(1), oids.getLong(2)));
     viewListener.accept(name, view.listColumns());
     editor.connection().execute("COMMIT");
     installedViews.put(name, view);
-    schema.relationNames().put(oid, name);
+    schema.relationNames().put(oids.getLong(0), name);
     schema.views().put(name, view);
   }
 

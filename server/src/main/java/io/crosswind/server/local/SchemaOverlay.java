@@ -53,7 +53,7 @@ final class SchemaOverlay {
   private static final String TEMPORARY_SCHEMA = "pg_temp";
   private static final long RECORD_OID = 2249;
   private static final long RECORD_ARRAY_OID = 2287;
-  private static final String OIDS_SQL =
+  static final String OIDS_SQL =
       "SELECT typrelid, oid, typarray FROM pg_type WHERE oid = (SELECT reltype FROM pg_class WHERE oid = to_regclass($1))";
 
   private static final String BUILT_IN_TYPE_SQL =
@@ -95,12 +95,16 @@ final class SchemaOverlay {
 
   private final Map<Long, String> restoredTableFields = new HashMap<>();
 
-  /** The row types of restored tables. Each stage creates those that it uses. */
+  /** The row types of restored tables and views. Each stage creates those that it uses. */
   private final Map<TableName, List<Column>> stageRowTypes = new HashMap<>();
 
   private final Map<Long, ValueType> stageTypesByOid = new HashMap<>();
   private final Set<TableName> addedTables = new HashSet<>();
   private int hiddenTableCount;
+  private boolean hasStageViewTypes;
+
+  /** The types that a result column reports as {@code record}, although stages can name them. */
+  private final Map<Long, Long> resultTypeOids = new HashMap<>();
 
   private record CreatedView(ViewDefinition definition, String adaptedSql) {}
 
@@ -151,6 +155,14 @@ final class SchemaOverlay {
     names.stream().filter(schema.relationNames()::containsValue).forEach(this::hideTable);
   }
 
+  /**
+   * Gives the views that {@link #applyViews} creates row types that stages can name, in place of
+   * {@code record}. The analyzed query must then run in stages.
+   */
+  void enableStageViewTypes() {
+    hasStageViewTypes = true;
+  }
+
   /** An overlay locks views in another order than a statement that names several of them. */
   static <T> T retryAfterDeadlock(Supplier<T> action) {
     for (int retryCount = 0; ; retryCount++) {
@@ -176,7 +188,7 @@ final class SchemaOverlay {
     schema
         .views()
         .forEach((name, view) -> {
-          if (changedNames.stream().anyMatch(schema.describeRelation(name)::dependsOn)) {
+          if (changedNames.stream().anyMatch(changedName -> schema.dependsOn(name, changedName))) {
             definitions.put(name, view.definition());
           }
         });
@@ -267,6 +279,7 @@ final class SchemaOverlay {
         query.relations().stream()
             .filter(relation -> !relation.name().schema().equals(TEMPORARY_SCHEMA))
             .toList(),
+        query.views(),
         query.catalog().withViewColumns(viewColumns),
         readTables);
   }
@@ -290,18 +303,47 @@ final class SchemaOverlay {
             SchemaInstaller.formatCreateStatement(
                 Objects.requireNonNull(schema.catalog().tables().get(name)))));
     CommandResult.Row oids = editor.queryCatalog(OIDS_SQL, SqlText.quoteTableName(name)).getFirst();
-    // In a stage, a temporary type would hide a built-in one of its name.
-    if (editor.queryCatalog(BUILT_IN_TYPE_SQL, name.name()).isEmpty()) {
-      registerStageRowType(name, oids);
+    if (!hasBuiltInTypeName(name)) {
+      registerStageRowType(
+          name, oids, Objects.requireNonNull(schema.catalog().tables().get(name)).columns());
     } else {
       restoredTableFields.put(
           registerRelation(name), describeRowType(oids.getLong(1), /* hasModifiers= */ true));
     }
   }
 
-  private void registerStageRowType(TableName table, CommandResult.Row oids) {
+  /** In a stage, a temporary type would hide a built-in one of its name. */
+  private boolean hasBuiltInTypeName(TableName name) {
+    return !editor.queryCatalog(BUILT_IN_TYPE_SQL, name.name()).isEmpty();
+  }
+
+  private void registerView(TableName name) {
+    if (!hasStageViewTypes || hasBuiltInTypeName(name)) {
+      registerRelation(name);
+      return;
+    }
+    CommandResult.Row oids = editor.queryCatalog(OIDS_SQL, SqlText.quoteTableName(name)).getFirst();
+    List<Column> columns = new ArrayList<>();
+    for (CommandResult.Row field : editor.queryCatalog(FIELDS_SQL, oids.getString(1))) {
+      if (replacementTypeOids.containsKey(field.getLong(1))) {
+        // A composite type cannot have an attribute of type record.
+        registerRelation(name);
+        return;
+      }
+      columns.add(
+          new Column(
+              field.getString(0),
+              analyzer.getType(
+                  field.getLong(1), Integer.parseInt(field.getString(3)), field.getLong(2)),
+              false));
+    }
+    registerStageRowType(name, oids, columns);
+    resultTypeOids.put(oids.getLong(1), RECORD_OID);
+    resultTypeOids.put(oids.getLong(2), RECORD_ARRAY_OID);
+  }
+
+  private void registerStageRowType(TableName table, CommandResult.Row oids, List<Column> columns) {
     var typeName = new TableName(TEMPORARY_SCHEMA, table.name());
-    List<Column> columns = Objects.requireNonNull(schema.catalog().tables().get(table)).columns();
     String quotedName =
         editor.queryCatalog("SELECT quote_ident($1)", table.name()).getFirst().getString(0);
     analyzer =
@@ -360,10 +402,7 @@ final class SchemaOverlay {
     }
     view.inputs().forEach(input -> createAfterInputs(input.name(), definitions));
     if (view.equals(schema.describeRelation(name).view())) {
-      schema
-          .describeRelation(name)
-          .inputs()
-          .forEach(input -> createAfterInputs(input.name(), definitions));
+      schema.listInputViews(name).forEach(input -> createAfterInputs(input, definitions));
     }
     editor.connection().execute("SAVEPOINT creation");
     try {
@@ -376,7 +415,7 @@ final class SchemaOverlay {
         checkConfiguredInputs(name);
         editor.checkColumnBindings(sql);
       }
-      registerRelation(name);
+      registerView(name);
       createdViews.put(name, new CreatedView(view, sql));
     } catch (QueryException failure) {
       if (failure.getError().kind() != QueryError.Kind.PERMANENT
@@ -454,7 +493,7 @@ final class SchemaOverlay {
         .anyMatch(statement.tree()::hasNonNullConstant)) {
       throw new QueryException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "a constant cannot have the row type of a temporary table or an uncommitted view, or of a reconfigured table");
+          "a constant cannot have the row type of a temporary table or an uncommitted view, or of a table or view that was redefined during the query");
     }
     for (TableName name : schema.findTables(statement.tree().listValues("relid"))) {
       CreatedView view = createdViews.get(name);
@@ -532,7 +571,8 @@ final class SchemaOverlay {
   }
 
   private CommandResult.Field replaceRowType(CommandResult.Field field) {
-    Long typeOid = replacementTypeOids.get(Integer.toUnsignedLong(field.typeOid()));
+    long fieldTypeOid = Integer.toUnsignedLong(field.typeOid());
+    Long typeOid = replacementTypeOids.getOrDefault(fieldTypeOid, resultTypeOids.get(fieldTypeOid));
     return typeOid == null
         ? field
         : new CommandResult.Field(field.name(), typeOid.intValue(), field.typeLength(), -1);

@@ -22,6 +22,8 @@ import java.util.stream.Stream;
  * @param nextVariableId above the ID of every variable in {@code relation}
  * @param tables the logical tables that it reads; if empty, the query needs no source
  * @param relations the tables and views that its text names
+ * @param views the views whose rows or row types it uses at any depth, each after those that it
+ *     uses. Grants apply only to {@code relations}.
  * @param catalog the catalog version that it was analyzed against
  * @param temporaryTables the temporary tables that it reads; their columns are the last parameters
  */
@@ -34,6 +36,7 @@ public record AnalyzedQuery(
     List<ValueType> parameterTypes,
     Set<TableName> tables,
     List<NamedRelation> relations,
+    List<ViewDefinition> views,
     Catalog catalog,
     List<QueryContext.TableDefinition> temporaryTables) {
   private static final int NODE_BYTE_COUNT = 64;
@@ -48,6 +51,7 @@ public record AnalyzedQuery(
         parameterTypes,
         tables,
         relations,
+        views,
         newCatalog,
         temporaryTables);
   }
@@ -63,6 +67,7 @@ public record AnalyzedQuery(
         parameterTypes,
         tables,
         relations,
+        views,
         catalog,
         temporaryTables);
   }

@@ -12,10 +12,13 @@ public interface RunningQuery extends BatchSource, AutoCloseable {
   QueryReport getReport();
 
   /**
-   * Lets a restart return whole rows of an edited {@code tables} entry in its previous row type.
-   * The caller must not parse their text, because that type is no longer installed.
+   * Lets a restart return whole rows of an edited {@code tables} entry or view in its previous row
+   * type. The caller must not parse their text, because that type is no longer installed.
    */
   void allowRestoredRowTypes();
+
+  /** Declares that after {@code SCHEMA_CHANGED} the caller runs the query with the same views. */
+  void markAsCursor();
 
   @Override
   void close();

@@ -124,6 +124,7 @@ final class BinaryColumnRewriter {
         query.parameterTypes(),
         query.tables(),
         query.relations(),
+        query.views(),
         query.catalog(),
         query.temporaryTables());
   }

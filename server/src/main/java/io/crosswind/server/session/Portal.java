@@ -30,6 +30,9 @@ public final class Portal {
    */
   boolean forwardsRowText;
 
+  /** Whether DECLARE created the portal. */
+  boolean isCursor;
+
   /** Whether the transaction that created the portal has committed. */
   boolean isCommitted;
 

@@ -238,16 +238,12 @@ public final class QueryDispatcher {
     return parameters;
   }
 
-  /**
-   * Starts a query whose rows stream to the client. {@code reporter} gets the two notices.
-   *
-   * @param forwardsRowText see {@link Portal#forwardsRowText}
-   */
+  /** Starts a query whose rows stream to {@code portal}. {@code reporter} gets the two notices. */
   RowStream startQuery(
       Client client,
       QueryRequest request,
       TemporaryTables temporaryTables,
-      boolean forwardsRowText,
+      Portal portal,
       CancellationToken cancellation,
       Consumer<String> reporter) {
     QueryRequest authorized = requests.authorizeRequest(client, request);
@@ -264,8 +260,11 @@ public final class QueryDispatcher {
     }
     RunningQuery running =
         queryService.startQuery(attachSubmitter("query", client, authorized), cancellation);
-    if (forwardsRowText && !request.origin().context().isTableInput()) {
+    if (portal.forwardsRowText && !request.origin().context().isTableInput()) {
       running.allowRestoredRowTypes();
+    }
+    if (portal.isCursor) {
+      running.markAsCursor();
     }
     String estimate =
         "query_id=%s estimated_ms=%d".formatted(running.getId(), running.getEstimatedMillis());

@@ -410,6 +410,7 @@ final class RequestFactory {
             replacement.parameterTypes(),
             replacement.tables(),
             query.relations(),
+            query.views(),
             replacement.catalog(),
             List.of()),
         new ArrayList<>(arrays));

@@ -458,7 +458,7 @@ public final class Session implements AutoCloseable {
           client,
           createRequest(portal, query),
           transaction.getTables(),
-          portal.forwardsRowText,
+          portal,
           cancellation,
           reporter);
     }
@@ -519,6 +519,7 @@ public final class Session implements AutoCloseable {
             new Portal(select, origin.parameterValues, origin.parameters, columns, binaryColumns));
     List<Integer> unparsableColumns =
         BinaryColumnRewriter.selectColumns(columns, expandFormats(List.of(true), columns));
+    cursor.isCursor = true;
     cursor.includesText =
         !unparsableColumns.isEmpty() && BinaryColumnRewriter.canSendAllTypes(select.getQuery());
     cursor.byteaColumns = isBinary || cursor.includesText ? unparsableColumns : List.of();

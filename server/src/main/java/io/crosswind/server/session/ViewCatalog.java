@@ -197,7 +197,14 @@ public final class ViewCatalog {
   /** Returns a context in which any node resolves the views of {@code query} as it did. */
   QueryContext pinViews(AnalyzedQuery query, QueryContext context) {
     Map<String, ViewDefinition> views = new LinkedHashMap<>();
-    query.relations().forEach(relation -> collectViews(relation, views));
+    // A catalog query may list each view of its context, and a row type needs no grant.
+    boolean pinsRowTypes = !query.tables().isEmpty() || !CatalogRewriter.mayReadCatalog(query);
+    query.views().stream()
+        .filter(view ->
+            pinsRowTypes
+                || query.relations().stream()
+                    .anyMatch(relation -> relation.dependsOn(new TableName(SCHEMA, view.name()))))
+        .forEach(view -> views.put(view.name(), view));
     context.views().forEach(view -> views.put(view.name(), view));
     Set<String> droppedNames = new LinkedHashSet<>(context.droppedViews());
     // A view or table that is added later must not hide a relation of another schema.
@@ -247,20 +254,9 @@ public final class ViewCatalog {
         .toList();
   }
 
-  /** Adds the saved and configured views that {@code relation} reads, each after its inputs. */
-  private static void collectViews(NamedRelation relation, Map<String, ViewDefinition> views) {
-    ViewDefinition view = relation.view();
-    if (view != null && !views.containsKey(view.name())) {
-      relation.inputs().forEach(input -> collectViews(input, views));
-      views.put(view.name(), view);
-    }
-  }
-
-  /** Returns the saved views that {@code query} reads at any depth. */
+  /** Returns the saved views whose rows or row types {@code query} uses at any depth. */
   private Collection<ViewDefinition> listSavedViews(AnalyzedQuery query) {
-    Map<String, ViewDefinition> views = new LinkedHashMap<>();
-    query.relations().forEach(relation -> collectViews(relation, views));
-    return views.values().stream().filter(view -> !isConfigured(view.name())).toList();
+    return query.views().stream().filter(view -> !isConfigured(view.name())).toList();
   }
 
   /**

@@ -170,6 +170,7 @@ class CatalogServiceTest {
                 List.of(),
                 Set.of(ORDERS),
                 List.of(),
+                List.of(),
                 catalog.withTables(Map.of(ORDERS, reachableOrders)),
                 List.of()));
 

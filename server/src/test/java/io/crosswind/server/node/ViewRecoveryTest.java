@@ -568,7 +568,7 @@ class ViewRecoveryTest {
     }
   }
 
-  private static void createGatedView(PostgresConnection gate) {
+  static void createGatedView(PostgresConnection gate) {
     gate.executeScript(
         """
         CREATE FUNCTION wait_for_gate() RETURNS int LANGUAGE plpgsql AS $$ BEGIN

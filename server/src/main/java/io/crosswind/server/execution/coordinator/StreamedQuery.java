@@ -34,6 +34,7 @@ final class StreamedQuery implements RunningQuery {
   private BatchSource rows;
   private boolean hasReturnedRows;
   private boolean allowsRestoredRowTypes;
+  private boolean isCursor;
   private boolean isExhausted;
   private long returnNanos;
 
@@ -70,6 +71,11 @@ final class StreamedQuery implements RunningQuery {
   @Override
   public void allowRestoredRowTypes() {
     allowsRestoredRowTypes = true;
+  }
+
+  @Override
+  public void markAsCursor() {
+    isCursor = true;
   }
 
   @Override
@@ -122,7 +128,10 @@ final class StreamedQuery implements RunningQuery {
 
   /** Throws SQLSTATE 40001 unless the new result fits the columns of {@code previous}. */
   private void checkChangedColumns(AnalyzedQuery previous) {
-    if (!differsOnlyInRestoredRowTypes(previous, attempt.getAnalyzedQuery())) {
+    AnalyzedQuery current = attempt.getAnalyzedQuery();
+    boolean hasRestoredTable = hasRestoredTableType(current);
+    if (!(hasRestoredTable || hasRestoredViewType(previous, current))
+        || !differsOnlyInTypeOids(previous, current)) {
       throw new QueryException(
           QueryError.of(
                   SqlState.SERIALIZATION_FAILURE,
@@ -130,19 +139,39 @@ final class StreamedQuery implements RunningQuery {
               .withKind(QueryError.Kind.SCHEMA_CHANGED));
     }
     if (!allowsRestoredRowTypes) {
-      // After SCHEMA_CHANGED, the session would repeat the statement with the edited entry.
+      // After SCHEMA_CHANGED, the session would repeat the statement with the new definition.
+      // Only a cursor is opened again with the views of its submission.
       throw new QueryException(
-          SqlState.SERIALIZATION_FAILURE,
-          "a change of a tables entry changed the row type of a result column; run the query again");
+          QueryError.of(
+                  SqlState.SERIALIZATION_FAILURE,
+                  "a change of a %s changed the row type of a result column; run the query again"
+                      .formatted(hasRestoredTable ? "tables entry" : "view"))
+              .withKind(
+                  isCursor && !hasRestoredTable
+                      ? QueryError.Kind.SCHEMA_CHANGED
+                      : QueryError.Kind.PERMANENT));
     }
   }
 
   /** The analysis creates a restored table's row type in {@code pg_temp}, with a new OID. */
-  private static boolean differsOnlyInRestoredRowTypes(
-      AnalyzedQuery previous, AnalyzedQuery current) {
-    return current.catalog().viewColumns().keySet().stream()
-            .anyMatch(name -> name.schema().equals("pg_temp"))
-        && mapTableColumns(previous).equals(mapTableColumns(current))
+  private static boolean hasRestoredTableType(AnalyzedQuery query) {
+    return query.catalog().viewColumns().keySet().stream()
+        .anyMatch(name ->
+            name.schema().equals("pg_temp")
+                && query.catalog().tables().containsKey(new TableName("public", name.name())));
+  }
+
+  /** A result column with the row type of a restored view becomes {@code record}. */
+  private static boolean hasRestoredViewType(AnalyzedQuery previous, AnalyzedQuery current) {
+    return Streams.zip(
+            previous.columns().stream(),
+            current.columns().stream(),
+            StreamedQuery::isReplacedByRecord)
+        .anyMatch(Boolean::booleanValue);
+  }
+
+  private static boolean differsOnlyInTypeOids(AnalyzedQuery previous, AnalyzedQuery current) {
+    return mapTableColumns(previous).equals(mapTableColumns(current))
         && previous.columns().size() == current.columns().size()
         && Streams.zip(
                 previous.columns().stream(),
@@ -156,11 +185,13 @@ final class StreamedQuery implements RunningQuery {
         Maps.filterKeys(query.catalog().tables(), query.tables()::contains), LogicalTable::columns);
   }
 
-  /** The row type of a view over a restored table becomes {@code record}. */
   private static boolean hasSameTextFormat(ResultColumn previous, ResultColumn current) {
     return previous.name().equals(current.name())
-        && (previous.type().equals(current.type())
-            || (Integer.toUnsignedLong(previous.typeOid()) >= FIRST_USER_OID
-                && Set.of("record", "record[]").contains(current.type().name())));
+        && (previous.type().equals(current.type()) || isReplacedByRecord(previous, current));
+  }
+
+  private static boolean isReplacedByRecord(ResultColumn previous, ResultColumn current) {
+    return Integer.toUnsignedLong(previous.typeOid()) >= FIRST_USER_OID
+        && Set.of("record", "record[]").contains(current.type().name());
   }
 }
