@@ -9,16 +9,13 @@ After `DROP ATTRIBUTE fee, ADD ATTRIBUTE fee int`, it returned the old `fee`, wh
 
 **Fix.** The import has the attributes' numbers. A temporary table, or a saved view with a constant of the type, fails with 55000 once a name has another number. A node reinstalls its views after such a change.
 
-A table's columns have no numbers in the schema cache, and adding them would change its format. Only the table's definition hash covers them. So a new view with a constant of a table's row type
-records that hash in its type bindings, and fails with 55000 once the hash differs while the column names are the same. `NULL` and whole rows are no such constants.
-
 **Open.** Values are not adapted. That was not implemented: it needs a rewrite of nested literals, also in the parameters of a query that finds the change while it runs.
-A table's stored whole row keeps the old value of a last column that is dropped and added again. So does a view's constant if the table's column names have changed too.
-The hash cannot decide that case: `DROP a, ADD a` must keep the value of `b`, `DROP a, DROP b, ADD b, ADD a` must not, and both give the same names and an unknown hash. An exact check needs the numbers.
-From the code, a view that was saved without the numbers or the hash is not checked either, nor is a constant of a view's row type that contains a table's row.
+A table's stored whole row keeps the old value of a last column that is dropped and added again. So does a view's constant of a table's row type, because a logical table has no attribute numbers. From the code, a view that was saved without the numbers is not checked either.
 
-**Test.** `TemporaryTableTypesTest.replacedAttributeDoesNotKeepItsStoredValue`, `replacedAttributeDoesNotKeepItsValueInAViewConstant` and `replacedColumnDoesNotKeepItsValueInAViewConstant`, which failed without the fix.
-`replacedColumnDoesNotKeepItsValueInAWholeRow`, `replacedColumnBeforeANewColumnDoesNotKeepItsValueInAViewConstant`, `viewConstantRemainsReadableAfterANewConstraint` and `SessionEquivalenceTest.temporaryTableFollowsAddedAttribute` are expected to fail.
+**Failed attempt.** A view with a constant of a table's row type recorded the table's definition hash, and failed once that changed under the same column names. It broke views after harmless DDL (bug-clients-160.md), and was undone.
+The hash also cannot decide if the names change: `DROP a, ADD a` must keep the value of `b`, and `DROP a, DROP b, ADD b, ADD a` must not. An exact check needs column numbers in the schema cache.
+
+**Test.** `TemporaryTableTypesTest.replacedAttributeDoesNotKeepItsStoredValue` and `replacedAttributeDoesNotKeepItsValueInAViewConstant`, which failed without the fix.
+`replacedColumnDoesNotKeepItsValueInAWholeRow`, `replacedColumnDoesNotKeepItsValueInAViewConstant` and `SessionEquivalenceTest.temporaryTableFollowsAddedAttribute` are expected to fail.
 
 **Cost.** The schema cache has version 7. An older cache is read, but lacks the numbers until its source is reached.
-A view with a constant of a table's row type must also be replaced after any other change of the hash, such as a new constraint, unique index or column type, or a major upgrade of the source.

@@ -8,6 +8,6 @@
 
 **Fix.** `QueryClock.formatLiteralSql` writes the offset as the name of a POSIX zone, and all three call it.
 
-**Test.** The takeover test keeps its zone and assertion, and also runs with 24 more hours, which shows the bug at any time of day. `clock-words.sql` has the casts, east and west. The case file and the takeover test failed without the fix.
+**Test.** The takeover test keeps its zone and assertion, and also runs with 24 more hours, which shows the bug at any time of day. `clock-words.sql` has the casts, east and west. The case file and the takeover test failed without the fix. An independent check found the changed test at least as strict.
 
 **Cost.** One more function call for each replaced word. Not measured.

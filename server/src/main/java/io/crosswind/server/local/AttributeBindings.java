@@ -4,10 +4,6 @@ import com.google.common.collect.Maps;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
-import io.crosswind.planner.schema.Column;
-import io.crosswind.planner.schema.LogicalTable;
-import io.crosswind.planner.schema.SqlText;
-import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.UserType;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
@@ -16,10 +12,8 @@ import io.crosswind.server.query.TypeBinding;
 import io.crosswind.server.query.ViewDefinition;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Detects that the positions in a composite value's text now belong to other attributes. Saved
@@ -170,76 +164,6 @@ public final class AttributeBindings {
                 mapAttributeNumbers(savedNamesById), mapAttributeNumbers(type.labelsById()))
             .entriesDiffering()
             .isEmpty();
-  }
-
-  /**
-   * Returns a binding for each source table of the {@code inputs} of whose row type {@code
-   * deparsedSql} has a constant other than NULL.
-   */
-  static List<TypeBinding> listRowConstantBindings(
-      String deparsedSql, List<ViewDefinition.Input> inputs, Catalog catalog) {
-    return inputs.stream()
-        .filter(input ->
-            ViewEditor.listRowCastOperands(deparsedSql, input.name()).stream()
-                .anyMatch(operand -> !operand.matches("null")))
-        .flatMap(input -> listSourceTableBindings(input, catalog).stream())
-        .toList();
-  }
-
-  /**
-   * Returns a table whose row type has a constant in {@code view}, and whose definition at a source
-   * has changed although its column names have not. The catalog has no column numbers, so it cannot
-   * distinguish such a change from a column that was dropped and added again.
-   */
-  static Optional<TableName> findRedefinedRowType(ViewDefinition view, Catalog catalog) {
-    if (view.typeBindings().stream().noneMatch(saved -> saved.key().startsWith(ROW_TYPE_PREFIX))) {
-      return Optional.empty();
-    }
-    for (ViewDefinition.Input input : view.inputs()) {
-      for (TypeBinding current : listSourceTableBindings(input, catalog)) {
-        for (TypeBinding saved : view.typeBindings()) {
-          if (saved.key().equals(current.key())
-              && saved.sourceNames().equals(current.sourceNames())
-              && saved.definitionHash() != current.definitionHash()) {
-            return Optional.of(input.name());
-          }
-        }
-      }
-    }
-    return Optional.empty();
-  }
-
-  /** Throws SQLSTATE 55000 if {@link #findRedefinedRowType} finds a table. */
-  static void checkRowConstants(ViewDefinition view, Catalog catalog) {
-    Optional<TableName> table = findRedefinedRowType(view, catalog);
-    if (table.isPresent()) {
-      throw new QueryException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "it has a constant of the row type of %s, whose definition has changed; replace the view"
-              .formatted(SqlText.quoteTableName(table.get())));
-    }
-  }
-
-  /** Returns an empty list unless {@code input} is a table that has its recorded column names. */
-  private static List<TypeBinding> listSourceTableBindings(
-      ViewDefinition.Input input, Catalog catalog) {
-    LogicalTable table = catalog.tables().get(input.name());
-    if (table == null
-        || !table.columns().stream().map(Column::name).toList().equals(input.columns())) {
-      return List.of();
-    }
-    return Stream.concat(
-            table.partitions().stream().map(LogicalTable.Partition::table), table.copies().stream())
-        .map(sourceTable ->
-            new TypeBinding(
-                ROW_TYPE_PREFIX + SqlText.quoteTableName(input.name()),
-                sourceTable.definitionHash(),
-                Map.of(sourceTable.source(), SqlText.quoteTableName(sourceTable.name())),
-                List.of(),
-                Map.of(),
-                Map.of()))
-        .distinct()
-        .toList();
   }
 
   /** Each key has the source, the relation's OID and the attribute's name. */

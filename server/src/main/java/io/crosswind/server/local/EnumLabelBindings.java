@@ -89,7 +89,6 @@ public final class EnumLabelBindings {
   static void checkLabels(ViewDefinition view, Catalog catalog) {
     checkLabels(view.enumLabels(), view.typeBindings(), catalog, "replace the view");
     AttributeBindings.checkAttributeIds(view.typeBindings(), catalog, "replace the view");
-    AttributeBindings.checkRowConstants(view, catalog);
   }
 
   /**

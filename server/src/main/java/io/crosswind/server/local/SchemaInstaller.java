@@ -110,7 +110,6 @@ final class SchemaInstaller {
       if (hasSameTables
           && view != null
           && view.definition().equals(definition)
-          && AttributeBindings.findRedefinedRowType(definition, catalog).isEmpty()
           && Stream.concat(
                   view.query().relations().stream().map(NamedRelation::name),
                   inputViewNames.getOrDefault(name, List.of()).stream())

@@ -14,7 +14,6 @@ import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
-import io.crosswind.server.query.TypeBinding;
 import io.crosswind.server.query.ViewDefinition;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -220,25 +219,16 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
   ViewDefinition readDefinition(
       String name, String deparsedSql, ViewDefinition.@Nullable Origin origin, Catalog catalog) {
     String quotedName = SqlText.quoteTableName(qualifyName(name));
-    List<ViewDefinition.Input> inputs = readInputs(name);
-    List<TypeBinding> bindings =
-        new ArrayList<>(
-            AttributeBindings.removeUnusedAttributeIds(
-                this, quotedName, TypeBindings.readViewBindings(this, name, deparsedSql, catalog)));
-    // A migrated view has no origin. Its catalog may have the hashes that an earlier version
-    // cached.
-    if (origin != null) {
-      bindings.addAll(AttributeBindings.listRowConstantBindings(deparsedSql, inputs, catalog));
-    }
     return new ViewDefinition(
         name,
         deparsedSql,
-        inputs,
+        readInputs(name),
         null,
         EnumLabelBindings.readViewLabels(this, quotedName, deparsedSql, catalog),
         origin,
         AttributeBindings.readViewAttributes(connection::executePipeline, quotedName),
-        List.copyOf(bindings));
+        AttributeBindings.removeUnusedAttributeIds(
+            this, quotedName, TypeBindings.readViewBindings(this, name, deparsedSql, catalog)));
   }
 
   /**
@@ -265,7 +255,7 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
             "the columns of %s have changed; replace the view".formatted(table));
       }
       List<String> recordedNames = new ArrayList<>(input.columns());
-      if (!mayHaveAliasList(typedSql) && listRowCastOperands(typedSql, input.name()).isEmpty()) {
+      if (!mayHaveAliasList(typedSql) && !hasRowConstant(typedSql, input.name())) {
         recordedNames.sort(Comparator.comparingInt(listNames(columns)::indexOf));
         // A column can be added only at the end, but a renamed one keeps its position.
         List<InputColumn> reordered =
@@ -424,20 +414,15 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
                 && (tokens.get(index - 2).matches(")") || isName.test(tokens.get(index - 2))));
   }
 
-  /**
-   * Returns the last token of each operand, other than a whole row, that the deparsed {@code sql}
-   * casts to the type of {@code table}.
-   */
-  static List<SqlToken> listRowCastOperands(String sql, TableName table) {
+  /** Returns whether {@code sql} casts anything but a whole row to the type of {@code table}. */
+  private static boolean hasRowConstant(String sql, TableName table) {
     List<SqlToken> tokens = SqlLexer.tokenizeSql(sql);
     return IntStream.range(5, tokens.size())
-        .filter(index ->
+        .anyMatch(index ->
             tokens.get(index).value().equals(table.name())
                 && tokens.get(index - 2).value().equals(table.schema())
                 && tokens.get(index - 3).matches(":")
-                && !tokens.get(index - 5).matches("*"))
-        .mapToObj(index -> tokens.get(index - 5))
-        .toList();
+                && !tokens.get(index - 5).matches("*"));
   }
 
   /**

@@ -185,6 +185,14 @@ class ArrayAssignmentTest {
         .containsExactly("{abc}");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a subscript with a plus sign counts as computed",
+      withExceptions = SQLException.class)
+  void insertAssignsAnElementAtASubscriptWithAPlusSign() throws SQLException {
+    assertThat(insertRows("text[]", "(c[+1]) SELECT word FROM a.items")).containsExactly("{abc}");
+  }
+
   /** Returns the stored values, separated by spaces, or the SQLSTATE of the failure. */
   private static String describeInsert(Connection connection, String columnType, String query) {
     try {
