@@ -9,7 +9,7 @@
 **Fix.** A view records attribute numbers only for the types of the row constructors and non-null constants in its stored tree.
 It records attribute names for the same types, so it also survives a renamed attribute.
 
-**Unchanged.** A view that selects a field or has a function in `FROM` still records the names for all of its types, and fails if they change or move. Otherwise it could read another attribute.
+**Unchanged.** A view that selects a field or has a function in `FROM` still records the names and [numbers](bug-exactness-170.md) for all of its types, and fails if they change or move. Otherwise it could read another attribute.
 
 **Test.** `TemporaryTableTypesTest.viewWithoutACompositeConstantFollowsChangedAttributes`, which failed without the fix. `viewWithANullConstantDoesNotReadAnotherAttribute` guards the remaining check.
 

@@ -55,21 +55,22 @@ public final class AttributeBindings {
   }
 
   /**
-   * Returns {@code bindings} without the attribute IDs of the composite types of which the view
-   * {@code quotedName} has no constant, so that {@link #checkAttributeIds} skips those types.
+   * Returns {@code bindings} without the attribute IDs of the composite types on whose attributes
+   * the view {@code quotedName} does not depend, so that {@link #checkAttributeIds} skips those
+   * types.
    */
   static List<TypeBinding> removeUnusedAttributeIds(
       ViewEditor editor, String quotedName, List<TypeBinding> bindings) {
     if (bindings.isEmpty()) {
       return bindings;
     }
-    List<String> constantKeys =
-        editor.queryCatalog(VIEW_CONSTANT_TYPES_SQL, quotedName).stream()
+    List<String> usedKeys =
+        editor.queryCatalog(VIEW_ATTRIBUTE_TYPES_SQL, quotedName).stream()
             .map(row -> "TYPE " + row.getString(0))
             .toList();
     return bindings.stream()
         .map(binding ->
-            !binding.labels().isEmpty() || constantKeys.contains(binding.key())
+            !binding.labels().isEmpty() || usedKeys.contains(binding.key())
                 ? binding
                 : new TypeBinding(
                     binding.key(),
@@ -88,14 +89,15 @@ public final class AttributeBindings {
   }
 
   /**
-   * Throws SQLSTATE 55000 if a type of {@code view} has other attributes. If their count differs,
-   * PostgreSQL rejects the literals itself.
+   * Throws SQLSTATE 55000 if a type of {@code view} has another attribute at a saved position. If
+   * only their count differs, PostgreSQL rejects the literals itself.
    */
   static void checkAttributes(PipelineExecutor pipeline, ViewDefinition view) {
     readCurrentAttributes(pipeline, view.attributeNames())
         .forEach((type, names) -> {
           List<String> savedNames = view.attributeNames().getOrDefault(type, names);
-          if (names.size() == savedNames.size() && !names.equals(savedNames)) {
+          int commonCount = Math.min(names.size(), savedNames.size());
+          if (!names.subList(0, commonCount).equals(savedNames.subList(0, commonCount))) {
             throw createChangeError(type, "replace the view");
           }
         });

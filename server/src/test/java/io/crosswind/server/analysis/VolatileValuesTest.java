@@ -28,6 +28,20 @@ class VolatileValuesTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the direct argument reads an ungrouped marker column",
+      withExceptions = SQLException.class)
+  void evaluatesVolatileRowOfTemporaryTableAsDirectArgument() throws SQLException {
+    try (Connection connection = TestCluster.getOpen().connect(0, "root");
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE numbers (id int)");
+      String sql =
+          "SELECT rank(ROW(3 + (random() * 0)::int)::numbers) WITHIN GROUP (ORDER BY ROW(id)::numbers) FROM customers";
+      assertThat(TestCluster.queryRows(connection, sql)).containsExactly("3");
+    }
+  }
+
   /** As a scalar subquery, the row would be NULL for an empty set. */
   @Test
   void refusesSetReturningCallInRowOfTemporaryTable() throws SQLException {

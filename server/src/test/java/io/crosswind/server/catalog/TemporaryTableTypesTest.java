@@ -984,6 +984,64 @@ class TemporaryTableTypesTest {
     }
   }
 
+  /**
+   * {@code viewSql} and {@code change} have {@code %1$s} for the name of the type and its table.
+   */
+  private static String readViewAfterAttributeChange(String name, String viewSql, String change)
+      throws SQLException {
+    server.executeScript(
+        "a",
+        "CREATE TYPE %1$s AS (code int, net int); CREATE TABLE %1$s_rows AS SELECT (1, 100)::%1$s AS fee"
+            .formatted(name));
+    node.awaitTable("a.%s_rows".formatted(name));
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute(("CREATE VIEW %1$s_view AS " + viewSql).formatted(name));
+    }
+    server.executeScript(
+        "a", ("ALTER TYPE %1$s " + change + "; CREATE TABLE %1$s_changed ()").formatted(name));
+    node.awaitTable("a.%s_changed".formatted(name));
+    return node.query("TABLE %s_view".formatted(name));
+  }
+
+  @Test
+  void viewDoesNotReadAnotherAttributeAfterTheAttributeCountChanges() throws SQLException {
+    String parsingSql =
+        """
+        SELECT r.net FROM a.%1$s_rows, jsonb_populate_record(NULL::%1$s, '{"code": 1, "net": 100}') r\
+        """;
+    assertThat(readViewAfterAttributeChange("appended_fee", parsingSql, "ADD ATTRIBUTE tax int"))
+        .isEqualTo("100");
+    assertThat(
+            List.of(
+                readViewAfterAttributeChange(
+                    "moved_fee",
+                    parsingSql,
+                    "DROP ATTRIBUTE code, ADD ATTRIBUTE code int, ADD ATTRIBUTE tax int"),
+                readViewAfterAttributeChange(
+                    "shifted_fee",
+                    parsingSql,
+                    "DROP ATTRIBUTE code, ADD ATTRIBUTE tax int, ADD ATTRIBUTE duty int"),
+                readViewAfterAttributeChange(
+                    "renamed_fee",
+                    "SELECT (coalesce(fee, NULL)).net FROM a.%1$s_rows",
+                    "RENAME ATTRIBUTE net TO old_net; ALTER TYPE %1$s ADD ATTRIBUTE net int")))
+        .allSatisfy(outcome -> assertThat(outcome).matches("(?s)100|55000 .*"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a view records no attributes for the type of a column that it only reads",
+      withExceptions = AssertionError.class)
+  void viewDoesNotReadAnotherAttributeOfAnExpandedColumn() throws SQLException {
+    assertThat(
+            readViewAfterAttributeChange(
+                "expanded_fee",
+                "SELECT r.net FROM a.%1$s_rows, unnest(ARRAY[fee]) r",
+                "DROP ATTRIBUTE code, ADD ATTRIBUTE code int"))
+        .matches("(?s)100|55000 .*");
+  }
+
   @Test
   void viewWithANullConstantDoesNotReadAnotherAttribute() throws SQLException {
     server.executeScript(

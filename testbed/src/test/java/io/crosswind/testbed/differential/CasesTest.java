@@ -160,6 +160,28 @@ class CasesTest {
         "SELECT 0, count(*) + 0 FROM people WHERE id < 0 GROUP BY ROLLUP (1);");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "PostgreSQL 18 plans this DISTINCT as a LIMIT, which hides the row of the total",
+      withExceptions = AssertionError.class)
+  void distinctOuterRollupKeyWithHavingMatchesPostgres() {
+    compareOnNewFleet(
+        PostgresVersions.MIXED,
+        18,
+        "SELECT x.* FROM people c, LATERAL (SELECT DISTINCT c.name FROM orders GROUP BY branch, ROLLUP (c.name) HAVING c.name IS NOT NULL) x WHERE c.id = 1;");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a subquery in a row's field that PostgreSQL removes counts as part of the key",
+      withExceptions = AssertionError.class)
+  void rollupKeyWithAnUnusedSubqueryReplacesAnEqualExpression() {
+    compareOnNewFleet(
+        PostgresVersions.SAME,
+        15,
+        "SELECT branch FROM orders GROUP BY ROLLUP ((ROW(branch + 1, (SELECT 1))).f1, branch) HAVING (ROW(branch + 1, (SELECT 1))).f1 IS NOT NULL;");
+  }
+
   private static void compareOnNewFleet(
       PostgresVersions versions, int majorVersion, String script) {
     assumeTrue(versions.isInstalled(), "PostgreSQL 18 is not installed");

@@ -1,0 +1,11 @@
+# exactness-171: a saved view reads another attribute of a composite column (partly open)
+
+**Found by** an independent test of the fix in bug-clients-141.md. It predates that fix.
+
+**Symptom.** A view of `unnest(ARRAY[composite_column])` returns another attribute after one is dropped and added again. So did one of `jsonb_populate_record(NULL::fee, ...)` if the new attributes had other names. A plain `(f).net` follows the name if that passes to another attribute.
+
+**Cause.** The deparsed alias list is positional. A view records only the types in its `pg_depend`, which omits those of the columns that it reads.
+
+**Fix.** bug-exactness-170.md covers the second form. No fix was tried for the types of columns. Recording them all would make every view that selects a field fail after changes that it survives today.
+
+**Test.** `TemporaryTableTypesTest.viewDoesNotReadAnotherAttributeOfAnExpandedColumn` is expected to fail.
