@@ -8,7 +8,7 @@
 
 **Fix.** `ConstantFolding` drops the branches of `CASE`, `COALESCE`, `AND` and `OR` that literals decide, also through `=` or `<>` on integers or text, and strict calls with a NULL argument. An equal expression becomes the key's value, with NULL for the unused columns. On 18 it is NULL over no rows, as there.
 
-**Still open.** The key is treated as before if the branch depends on a computed constant or a parameter, as in `CASE WHEN 1 + 1 = 2` or `coalesce($1, id)`. That needs values, but analysis evaluates none of a client's expressions, and precedes the binding of parameters. The same holds for an unused field of a row, and for an unused subquery or volatile call.
+**Still open.** The key is treated as before if the branch depends on a computed constant or a parameter, as in `CASE WHEN 1 + 1 = 2` or `coalesce($1, id)`. That needs values, but analysis evaluates none of a client's expressions, and precedes the binding of parameters. The same holds for an unused field of a row, and for an unused subquery or volatile call, apart from bug-exactness-173.md.
 
 **Test.** `grouping.sql`. `CasesTest.rollupKeyWithAComputedConditionDoesNotReplaceAnEqualExpression` is expected to fail.
 
