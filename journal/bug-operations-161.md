@@ -1,11 +1,15 @@
-# operations-161: a saved view reads a configured table that hides its input (open)
+# operations-161: a saved view read a configured table that hides its input (partly open)
 
-**Found by** a developer, from a lead of the operations tests.
+**Found by** a developer, from a lead of the operations tests, and by an independent test of the operator's tools (as operations-151).
 
-**How it showed.** The saved view `dependent` read the saved view `base`. After a reload added a table or configured view named `base`, both returned its rows, with no warning. A user without a grant on those rows got 42501. Removing the entry restored both views.
+**How it showed.** The saved view `dependent` read the saved view `base`. After a reload added a table or configured view named `base`, both returned its rows, with no warning. Removing the entry restored both views.
 
-**Cause.** `ViewCatalog.installViews` omits a saved view whose name is configured, and saved views resolve their inputs by name. PostgreSQL would refuse the second relation.
+**Cause.** `ViewCatalog.installViews` omits a saved view whose name is configured, and saved views resolve their inputs by name. PostgreSQL would refuse the second relation. A node cannot refuse the file, because it loads that before the saved views.
 
-**Open.** No fix was tried. A node cannot refuse the file, because it loads that before the saved views. Failing the dependent views needs each input's kind in `ViewDefinition`, which is stored and sent. It would also break the dependents of a saved view that an operator moves to the file in order to grant it.
+**Fix.** `SavedView.inputNames` already records which inputs were saved views. `SchemaInstaller` makes a view unavailable, with 55000 and a log line, while one of those names is a configured table or view. Renaming the entry restores the view, and replacing the view binds it to the entry. The hidden view's own name means the entry, as before.
 
-**Test.** `HiddenViewTest` is expected to fail.
+**Open.** A transaction's uncommitted view reads an entry that hides its input until the commit, because `QueryContext`, which is stored and sent, lacks `inputNames`. A view of 0.2.0 whose input was already hidden at the upgrade keeps reading the entry.
+
+**Test.** `HiddenViewTest`; its `uncommittedViewDoesNotReadAConfiguredTableThatHidesItsInput` is expected to fail.
+
+**Cost.** An operator who moves a saved view into the file, in order to grant it, must have its direct dependents replaced.

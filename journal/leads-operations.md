@@ -13,6 +13,6 @@
 | Nodes differ in PostgreSQL, ICU or the C library | A wrong answer, fixed (bug-node-libraries.md). | `MixedConfigurationTest` |
 | After a log reset, a restored schema cache outranks newer imports | A wrong answer, fixed (bug-operations-160.md). | A run of three nodes; `ReturningGatewayTest` |
 | `init` takes equal tables with an extra column for partitions | Yes, as documented, so each row appears twice. `init` and `check` both say so. As copies, the extra column's values would depend on the plan. | A run of `init`, `check` and one node |
-| A configured table hides a saved view | Yes, also for its dependent views; open (bug-operations-161.md). Grants hold. | A run of one node; `HiddenViewTest` |
+| A configured table hides a saved view | Yes; its dependent views now fail (bug-operations-161.md). Grants hold. | A run of one node; `HiddenViewTest` |
 | A takeover without a `query` audit event | No longer (bug-access-5.md). | Three kills under load: all 141 queries had an event, 88 of them taken over |
 | An uncommitted later term on a voter of 0.2.0 blocks elections while an upgraded voter is down | Yes; open (bug-operations-162.md). | `LogRecoveryTest` |

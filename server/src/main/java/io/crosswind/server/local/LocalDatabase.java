@@ -88,6 +88,7 @@ public final class LocalDatabase implements AutoCloseable {
   private final List<String> setupStatements = new ArrayList<>();
   private List<ViewDefinition> viewDefinitions = List.of();
   private Set<String> configuredViewNames = Set.of();
+  private Map<String, List<String>> savedInputNames = Map.of();
   private volatile Function<String, Predicate<NamedRelation>> grants = _ -> _ -> true;
   private volatile @Nullable Instance instance;
   private volatile boolean isUnresponsive;
@@ -127,6 +128,7 @@ public final class LocalDatabase implements AutoCloseable {
         Catalog catalog,
         List<ViewDefinition> views,
         Set<String> configuredViewNames,
+        Map<String, List<String>> savedInputNames,
         String timeZone) {
       this.server = server;
       profile = LocalProfiles.readProfile(server);
@@ -138,19 +140,28 @@ public final class LocalDatabase implements AutoCloseable {
       schema =
           installer
               .installSchema(
-                  LocalProfiles.applyProfile(catalog, profile), views, configuredViewNames)
+                  LocalProfiles.applyProfile(catalog, profile),
+                  views,
+                  configuredViewNames,
+                  savedInputNames)
               .withViewColumns();
       installer.updateRowCounts(catalog);
       analyses = new AnalysisCache(analyzer, new LiteralConverter(server));
     }
 
     void changeSchema(
-        Catalog catalog, List<ViewDefinition> views, Set<String> configuredViewNames) {
+        Catalog catalog,
+        List<ViewDefinition> views,
+        Set<String> configuredViewNames,
+        Map<String, List<String>> savedInputNames) {
       analyzer.clearLookups();
       readerRoles.clearRoles();
       Catalog localCatalog = LocalProfiles.applyProfile(catalog, profile);
       pendingCatalog = localCatalog.withViewColumns(schema.catalog().viewColumns());
-      schema = installer.installSchema(localCatalog, views, configuredViewNames).withViewColumns();
+      schema =
+          installer
+              .installSchema(localCatalog, views, configuredViewNames, savedInputNames)
+              .withViewColumns();
       pendingCatalog = null;
       installer.updateRowCounts(catalog);
       analyses = new AnalysisCache(analyzer, new LiteralConverter(server));
@@ -189,26 +200,34 @@ public final class LocalDatabase implements AutoCloseable {
         views.entrySet().stream()
             .map(view -> new ViewDefinition(view.getKey(), view.getValue()))
             .toList(),
-        views.keySet());
+        views.keySet(),
+        Map.of());
   }
 
   /** Makes {@code catalog} the logical schema. {@code savedViews} are in dependency order. */
   public void installCatalog(Catalog catalog, List<ViewDefinition> savedViews) {
-    installCatalog(catalog, savedViews, Set.of());
+    installCatalog(catalog, savedViews, Set.of(), Map.of());
   }
 
   /**
    * Makes {@code catalog} the logical schema. {@code views} are in dependency order.
    *
    * @param configuredNames the names of those {@code views} that the configuration defines
+   * @param inputNames by saved view, those of its inputs that were saved views when it was saved
    */
   public void installCatalog(
-      Catalog catalog, List<ViewDefinition> views, Set<String> configuredNames) {
+      Catalog catalog,
+      List<ViewDefinition> views,
+      Set<String> configuredNames,
+      Map<String, List<String>> inputNames) {
     runWhenUnused(() -> {
       Instance current = instance;
       boolean hasSameViews =
-          views.equals(viewDefinitions) && configuredNames.equals(configuredViewNames);
+          views.equals(viewDefinitions)
+              && configuredNames.equals(configuredViewNames)
+              && inputNames.equals(savedInputNames);
       configuredViewNames = Set.copyOf(configuredNames);
+      savedInputNames = Map.copyOf(inputNames);
       viewDefinitions = List.copyOf(views);
       if (current == null
           || !current.server.isAlive()
@@ -231,7 +250,7 @@ public final class LocalDatabase implements AutoCloseable {
       typeChangeCount.incrementAndGet();
     }
     try {
-      current.changeSchema(catalog, viewDefinitions, configuredViewNames);
+      current.changeSchema(catalog, viewDefinitions, configuredViewNames, savedInputNames);
       return current;
     } catch (QueryException failure) {
       LOGGER.warn("cannot change the logical schema in place; restarting", failure);
@@ -839,7 +858,13 @@ public final class LocalDatabase implements AutoCloseable {
     try {
       setupStatements.forEach(server::executeScriptAsOwner);
       var started =
-          new Instance(server, catalog, viewDefinitions, configuredViewNames, options.timeZone());
+          new Instance(
+              server,
+              catalog,
+              viewDefinitions,
+              configuredViewNames,
+              savedInputNames,
+              options.timeZone());
       instance = started;
       return started;
     } catch (RuntimeException failure) {

@@ -73,7 +73,10 @@ final class SchemaInstaller {
   }
 
   LogicalSchema installSchema(
-      Catalog catalog, List<ViewDefinition> views, Set<String> configuredViewNames) {
+      Catalog catalog,
+      List<ViewDefinition> views,
+      Set<String> configuredViewNames,
+      Map<String, List<String>> savedInputNames) {
     Map<TableName, String> tableDefinitions = new LinkedHashMap<>();
     catalog.tables().forEach((name, table) -> tableDefinitions.put(name, defineTable(table)));
     Set<String> obsoleteTypes = types.listObsoleteNames(catalog);
@@ -107,7 +110,14 @@ final class SchemaInstaller {
       TableName name = ViewEditor.qualifyName(definition.name());
       boolean isConfigured = configuredViewNames.contains(definition.name());
       LogicalSchema.View view = installedViews.get(name);
+      Optional<String> hiddenInput =
+          savedInputNames.getOrDefault(definition.name(), List.of()).stream()
+              .filter(input ->
+                  configuredViewNames.contains(input)
+                      || catalog.tables().containsKey(ViewEditor.qualifyName(input)))
+              .findFirst();
       if (hasSameTables
+          && hiddenInput.isEmpty()
           && view != null
           && view.definition().equals(definition)
           && Stream.concat(
@@ -122,7 +132,18 @@ final class SchemaInstaller {
         continue;
       }
       changedViews.add(name);
-      tryCreateRelation(name, () -> installView(definition, isConfigured, schema), schema);
+      tryCreateRelation(
+          name,
+          () -> {
+            if (hiddenInput.isPresent()) {
+              throw new QueryException(
+                  SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                  "it uses the saved view \"%s\", which a table or view of that name in the configuration file hides; rename that entry, or replace the view"
+                      .formatted(hiddenInput.get()));
+            }
+            installView(definition, isConfigured, schema);
+          },
+          schema);
       if (view != null && !schema.views().containsKey(name)) {
         dropView(name);
       }

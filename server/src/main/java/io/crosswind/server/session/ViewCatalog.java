@@ -1,6 +1,7 @@
 package io.crosswind.server.session;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import io.crosswind.planner.algebra.Relations;
@@ -132,9 +133,11 @@ public final class ViewCatalog {
     List<SavedView> savedViews =
         snapshot.views().stream().filter(view -> !isConfigured(view.name())).toList();
     savedViews.forEach(view -> pendingViews.put(view.name(), migration.addInputs(view)));
+    Map<String, List<String>> savedInputNames =
+        Map.copyOf(Maps.transformValues(pendingViews, SavedView::inputNames));
     List.copyOf(pendingViews.keySet())
         .forEach(name -> addAfterInputs(name, pendingViews, definitions));
-    database.installCatalog(catalog, definitions, configuredNames);
+    database.installCatalog(catalog, definitions, configuredNames, savedInputNames);
     barriers = new Barriers(grants, barrierDefinitions);
     installedVersion = snapshot.version();
     migration.recordInputs(savedViews);

@@ -290,13 +290,16 @@ class ConfiguredViewTest {
           CATALOG, ImmutableMap.of("fields", "SELECT 0 AS id", "granted", granted.sql()));
       assertThat(describeView(database, "granted")).isEqualTo(AVAILABLE);
       if (!isSavedBeforeRemoval) {
-        database.installCatalog(CATALOG, List.of(granted), Set.of("granted"));
+        database.installCatalog(CATALOG, List.of(granted), Set.of("granted"), Map.of());
       }
 
-      database.installCatalog(CATALOG, List.of(granted, saved), Set.of("granted"));
+      database.installCatalog(CATALOG, List.of(granted, saved), Set.of("granted"), Map.of());
       assertThat(describeView(database, "granted")).contains("is unavailable");
       database.installCatalog(
-          CATALOG, List.of(granted, saved, defineView(database, "unrelated")), Set.of("granted"));
+          CATALOG,
+          List.of(granted, saved, defineView(database, "unrelated")),
+          Set.of("granted"),
+          Map.of());
 
       assertThat(describeView(database, "granted")).contains("is unavailable");
       assertThat(describeView(database, "granted", saved)).contains("is unavailable");
