@@ -6,8 +6,8 @@
 
 **Cause.** Such a view recorded the names of the attributes, but no longer their numbers, and names were compared only if their count was the same.
 
-**Fix.** A view records both for the same types. The names are compared at every position that both lists have.
+**Fix.** A view records both for the same types. The saved names must also be the first ones of a type that has grown.
 
 **Test.** `TemporaryTableTypesTest.viewDoesNotReadAnotherAttributeAfterTheAttributeCountChanges`, whose three changes each gave a wrong value without the fix.
 
-**Cost.** Such a view also fails with 55000 after any attribute but the last is dropped, until it is replaced.
+**Cost.** Such a view also fails with 55000 if one attribute is dropped and two are added, until it is replaced. See also bug-history-160.md.

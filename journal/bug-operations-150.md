@@ -12,7 +12,7 @@ A leader whose voters differ from the configured ones ranks last if most configu
 
 **Tests.** In `LogRecoveryTest`, `electsNoLeaderAmongTwoBackupsFromBeforeVotersWereAdded` and `keepsTheLogOfTheMajorityIfTwoBackupsWereUpgradedWithTheirOldConfiguration` failed without the fix. `replacesADeadLeaderWhileNewVotersHaveNotStarted` covers the exemption.
 
-**Cost.** During a change of voters, a restarted node needs a majority of the new voters as well as of the old. The repair of a damaged log also waits while most of the new voters are down or damaged. No format or protocol changes.
+**Cost.** During a change of voters, a restarted node needs a majority of the new voters as well as of the old.
 
 ## Open: the old configuration file is restored too
 

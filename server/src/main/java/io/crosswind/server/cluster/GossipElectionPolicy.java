@@ -62,8 +62,14 @@ record GossipElectionPolicy(GossipMembership membership) implements ElectionPoli
         && (!role.hasLog()
             || findLastPosition(role)
                 .filter(position ->
-                    !supersedes(position, lastPosition) || !role.activeVoters().contains(node))
+                    !(supersedes(position, lastPosition) || isAfterReset(position, lastPosition))
+                        || !role.activeVoters().contains(node))
                 .isPresent());
+  }
+
+  /** Returns whether {@code position} is in a log that was created after that of {@code other}. */
+  private static boolean isAfterReset(LogPosition position, LogPosition other) {
+    return position.logId() > Math.max(0, other.logId());
   }
 
   private Set<String> getActiveVoters() {

@@ -163,7 +163,9 @@ final class VoterSupervisor {
     String localNode = membership.getLocalNode();
     return membership
         .findLeader()
-        .filter(leader -> !leader.equals(localNode) && !membership.mayLeadMinority(leader))
+        .filter(leader -> !leader.equals(localNode))
+        // A damaged or refused log has no voters to compare, and would block its own replacement.
+        .filter(leader -> !voter.isStarted() || !membership.mayLeadMinority(leader))
         .flatMap(membership::findStatus)
         .map(NodeStatus::role)
         .filter(leader ->

@@ -90,14 +90,14 @@ public final class AttributeBindings {
 
   /**
    * Throws SQLSTATE 55000 if a type of {@code view} has another attribute at a saved position. If
-   * only their count differs, PostgreSQL rejects the literals itself.
+   * it has fewer attributes, PostgreSQL rejects the literals and alias lists itself.
    */
   static void checkAttributes(PipelineExecutor pipeline, ViewDefinition view) {
     readCurrentAttributes(pipeline, view.attributeNames())
         .forEach((type, names) -> {
           List<String> savedNames = view.attributeNames().getOrDefault(type, names);
-          int commonCount = Math.min(names.size(), savedNames.size());
-          if (!names.subList(0, commonCount).equals(savedNames.subList(0, commonCount))) {
+          if (names.size() >= savedNames.size()
+              && !names.subList(0, savedNames.size()).equals(savedNames)) {
             throw createChangeError(type, "replace the view");
           }
         });

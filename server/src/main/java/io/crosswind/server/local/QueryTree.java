@@ -136,12 +136,14 @@ record QueryTree(String nodeText, Set<Constant> clockLiterals) {
 
   /** Returns the value of every field that may hold a type's OID, at any depth. */
   Set<Long> listTypeOids() {
-    return TYPE_FIELD
+    // The RETURNING clause of an SQL/JSON function has the field typid.
+    Set<Long> oids = listValues("typid");
+    TYPE_FIELD
         .matcher(nodeText)
         .results()
         .flatMap(field -> OID.matcher(field.group()).results())
-        .map(oid -> Long.valueOf(oid.group()))
-        .collect(Collectors.toSet());
+        .forEach(oid -> oids.add(Long.valueOf(oid.group())));
+    return oids;
   }
 
   boolean isFlagSet(String fieldName) {

@@ -530,6 +530,31 @@ class SourceSemanticsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a view records label OIDs only for the first source of an enum",
+      withExceptions = AssertionError.class)
+  void savedViewKeepsItsEnumLabelIfTheSecondSourceSwapsLabels() throws SQLException {
+    for (String source : List.of("a", "b")) {
+      server.executeScript(
+          source,
+          "CREATE TYPE berth_kind AS ENUM ('p', 'q'); CREATE TABLE berths (id int, kind berth_kind); INSERT INTO berths VALUES (1, 'p'), (2, 'q')");
+      node.awaitTable(source + ".berths");
+    }
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE VIEW q_berths AS SELECT id FROM b.berths WHERE kind = 'q'");
+    }
+    server.executeScript(
+        "b",
+        """
+        ALTER TYPE berth_kind RENAME VALUE 'p' TO 'x'; ALTER TYPE berth_kind RENAME VALUE 'q' TO 'p';
+        ALTER TYPE berth_kind RENAME VALUE 'x' TO 'q'; CREATE TABLE swapped_berths ()
+        """);
+    node.awaitTable("b.swapped_berths");
+    assertThat(node.query("TABLE q_berths")).matches("(?s)2|55000 .*");
+  }
+
+  @Test
   void viewWithSystemColumnNamesFollowsItsDefinition() {
     server.executeScript(
         "a",

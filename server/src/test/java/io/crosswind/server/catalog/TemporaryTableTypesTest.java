@@ -1005,6 +1005,16 @@ class TemporaryTableTypesTest {
   }
 
   @Test
+  void viewSelectsAFieldAfterAnEarlierAttributeIsDropped() throws SQLException {
+    assertThat(
+            readViewAfterAttributeChange(
+                "shortened_fee",
+                "SELECT (fee).net FROM a.%1$s_rows WHERE fee IN (SELECT fee FROM a.%1$s_rows)",
+                "DROP ATTRIBUTE code"))
+        .isEqualTo("100");
+  }
+
+  @Test
   void viewDoesNotReadAnotherAttributeAfterTheAttributeCountChanges() throws SQLException {
     String parsingSql =
         """

@@ -775,6 +775,67 @@ class LogRecoveryTest {
   }
 
   @Test
+  void replacesTheBackupOfAFormerOnlyVoterWhenTheRoleReturnsToIt() throws IOException {
+    TestConfigs.createConfig(directory, 2, ", voter: true", "sources: []");
+    Path file = directory.resolve("crosswind.yaml");
+    String text = Files.readString(file);
+    ClusterConfig firstConfig =
+        ConfigLoader.loadConfig(
+            Files.writeString(file, text.replaceFirst("(n1.*)true", "$1false")));
+    cluster = new TestCluster(directory, firstConfig);
+    saveQuery("n0", "first", "SELECT 1");
+    stopNodes("n0");
+    createBackups("n0");
+    startNodes("n0");
+    cluster.updateConfig(
+        ConfigLoader.loadConfig(
+            Files.writeString(file, text.replaceFirst("(n0.*)true", "$1false"))));
+    waitUntil(() -> listFiles("n0", "log_.*").isEmpty());
+    saveQuery("n1", "acknowledged", "SELECT 1");
+    stopNodes("n0");
+    restoreBackups("n0");
+
+    cluster.updateConfig(firstConfig);
+    startNodes("n0");
+    waitForVoters("n0");
+    assertSaved("acknowledged", "n0");
+  }
+
+  @Test
+  void repairsADamagedVoterWhileNewVotersAreDown() throws IOException {
+    ClusterConfig config = startThreeOfFiveVoters();
+    stopNodes("n2");
+    Files.writeString(listFiles("n2", "raft-meta").getFirst(), "term=damaged");
+    cluster.updateConfig(config);
+
+    startNodes("n2");
+    waitUntil(() -> Files.exists(directory.resolve("n2", "query-log.damaged")));
+    assertSaved("first", "n2");
+  }
+
+  @Test
+  void electsNoLeaderAmongTwoBackupsFromBeforeAResetWithMoreVoters() throws IOException {
+    ClusterConfig config = startThreeOfFiveVoters();
+    stopNodes(VOTERS);
+    createBackups("n0", "n1");
+    for (String node : VOTERS) {
+      cluster.eraseDisk(node);
+    }
+    cluster.updateConfig(config);
+    startNodes(FIVE_VOTERS);
+    waitForVoters(FIVE_VOTERS);
+    stopNodes("n0", "n1");
+    saveQuery("n2", "acknowledged", "SELECT 1");
+    stopNodes("n2", "n3", "n4");
+    restoreBackups("n0", "n1");
+
+    startNodes("n2", "n0", "n1");
+    assertNoLeader("n0");
+    startNodes("n3", "n4");
+    assertSaved("acknowledged", FIVE_VOTERS);
+  }
+
+  @Test
   void promotedNodeIsCopyingTheLogUntilItCountsAsAVoter() throws IOException {
     ClusterConfig promoted = TestConfigs.createConfig(directory, 2, ", voter: true", "sources: []");
     Path file = directory.resolve("crosswind.yaml");

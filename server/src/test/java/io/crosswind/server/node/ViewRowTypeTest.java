@@ -1,12 +1,15 @@
 package io.crosswind.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.crosswind.server.http.ApiClient;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -117,6 +120,16 @@ class ViewRowTypeTest {
         .isEqualTo("[{\"tariff\":null,\"price\":10}]");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {APPEND_SQL, DROP_SQL})
+  void keepsAViewThatIsUsedOnlyInAColumnDefinitionList(String changeSql) throws Exception {
+    assertThat(
+            queryDuringChange(
+                changeSql,
+                "SELECT to_json(x.r) FROM sales.gated, jsonb_to_record(jsonb_build_object('r', jsonb_build_object('price', n))) x (r rate)"))
+        .isEqualTo("[{\"tariff\":null,\"price\":10}]");
+  }
+
   @Test
   @ExpectedToFail(
       value = "constants are printed on a connection that lacks the restored row type",
@@ -174,6 +187,34 @@ class ViewRowTypeTest {
                 survivor.getPath(survivor.waitForQuery(submission.getValue()) + "/results").body())
             .contains(submission.getKey());
       }
+    }
+  }
+
+  @Test
+  void keepsAViewThatIsUsedOnlyInAReturningClause() throws Exception {
+    Path binaryDirectory =
+        Path.of(System.getProperty("crosswind.home"), ".tools/postgresql-18/bin");
+    assumeTrue(Files.isDirectory(binaryDirectory), "PostgreSQL 18 is not installed");
+    try (TestCluster nodes =
+            TestCluster.startWithConfig(
+                sections -> sections + "postgres: {bin_dir: '%s'}\n".formatted(binaryDirectory));
+        var client = new ApiClient(nodes, 0, "root", "");
+        Connection connection = nodes.connect(0, "root");
+        Statement statement = connection.createStatement();
+        PostgresConnection sourceGate = nodes.getSource().openConnection("sales")) {
+      ViewRecoveryTest.createGatedView(sourceGate);
+      TestPostgres.waitUntil(() -> client.getPath("/v1/tables").body().contains("gated"));
+      statement.execute(CREATE_SQL);
+      ApiClient.Response submission =
+          client.postSql(
+              "SELECT JSON_QUERY(jsonb_build_object('price', n), '$' RETURNING rate)::text FROM sales.gated");
+
+      statement.execute(APPEND_SQL);
+      statement.execute("TABLE rate");
+      sourceGate.executeScript("SELECT pg_advisory_unlock(42)");
+
+      assertThat(client.getPath(client.waitForQuery(submission) + "/results").body())
+          .contains("[[\"(,10)\"]]");
     }
   }
 

@@ -25,9 +25,13 @@ public record RowType(TableName relation, List<String> columns) {
 
   private static final String IDENTIFIER = "((?:\"[^\"]*+\")++|[a-z_][a-z0-9_]*+)";
 
-  /** A qualified name in a cast, or in the text of a {@code ValueType}. */
+  /**
+   * A qualified name in a cast, a RETURNING clause, a column definition or the text of a {@code
+   * ValueType}.
+   */
   private static final Pattern TYPE_NAME =
-      Pattern.compile("(?:::| AS |\\[name=)(?=%1$s\\.%1$s)".formatted(IDENTIFIER));
+      Pattern.compile(
+          "(?:::| AS |RETURNING |[a-z0-9_\"] |\\[name=)(?=%1$s\\.%1$s)".formatted(IDENTIFIER));
 
   /** Returns the row types that {@code stageText} names, and those of their columns. */
   static List<RowType> listUsedTypes(String stageText, Catalog catalog) {

@@ -1,0 +1,11 @@
+# history-163: a saved view follows an enum label's name at the second of two sources (open)
+
+**Found by** an independent test of saved views.
+
+**Symptom.** Two sources have the same enum, and only the second swaps the names of two labels. A view of the second with `e = 'q'` returns the other row.
+
+**Cause**, inferred. The second source's type becomes a type of its own, and the view is retyped to it. Label OIDs are recorded only for a type's first source.
+
+**No fix was tried.**
+
+**Test.** `SourceSemanticsTest.savedViewKeepsItsEnumLabelIfTheSecondSourceSwapsLabels` is expected to fail.
