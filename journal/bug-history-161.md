@@ -8,6 +8,6 @@
 
 **Fix.** Both forms are recognized.
 
-**Still open.** A constant of the type fails with 0A000 at such a takeover, even if the columns are the same, and after a reload hides the view's input. That is the cost of the fix in bug-history-142.md, which stays because it replaced wrong answers. `ViewRowTypeTest.keepsTheRowTypeOfAConstant` is expected to fail. A type named in a string, as for `pg_input_is_valid`, is not pinned, and has no test.
+**Still open.** A constant of the type fails with 0A000 at such a takeover, even if the columns are the same, and after a reload hides the view's input. That is the cost of the fix in bug-history-142.md, which stays because it replaced wrong answers. `ViewRowTypeTest.keepsTheRowTypeOfAConstant` is expected to fail. A type named in a string, as for `pg_input_is_valid`, is not pinned; `keepsAViewThatIsNamedOnlyInAString` is expected to fail.
 
 **Test.** `ViewRowTypeTest.keepsAViewThatIsUsedOnlyInAColumnDefinitionList` and `keepsAViewThatIsUsedOnlyInAReturningClause` failed without the fix. The original cases hold, apart from the constants.

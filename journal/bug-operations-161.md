@@ -12,4 +12,4 @@
 
 **Test.** `HiddenViewTest`; its `uncommittedViewDoesNotReadAConfiguredTableThatHidesItsInput` is expected to fail.
 
-**Cost.** An operator who moves a saved view into the file, in order to grant it, must have its direct dependents replaced.
+**Cost.** An operator who moves a saved view into the file, in order to grant it, must have its direct dependents replaced. An independent test found that they are missing from `pg_views` meanwhile, so their text must be read there first; `listsADependentViewThatFails` is expected to fail.

@@ -81,6 +81,21 @@ class HiddenViewTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "an unavailable view is not installed in the private PostgreSQL",
+      withExceptions = AssertionError.class)
+  void listsADependentViewThatFails() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1)) {
+      createViews(cluster);
+
+      hideBaseView(cluster, TABLE_ENTRY);
+
+      assertThat(cluster.runQuery(0, "SELECT count(*) FROM pg_views WHERE viewname = 'dependent'"))
+          .isEqualTo("1");
+    }
+  }
+
   private static void createViews(TestCluster cluster) throws SQLException {
     cluster.getSource().executeScript("sales", "CREATE TABLE replacement AS SELECT 99 AS id");
     try (Connection connection = cluster.connect(0, "root");

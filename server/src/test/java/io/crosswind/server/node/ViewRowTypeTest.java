@@ -192,6 +192,23 @@ class ViewRowTypeTest {
 
   @Test
   void keepsAViewThatIsUsedOnlyInAReturningClause() throws Exception {
+    assertThat(
+            queryPostgres18DuringChange(
+                "JSON_QUERY(jsonb_build_object('price', n), '$' RETURNING rate)::text"))
+        .contains("[[\"(,10)\"]]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a type that is named in a string is not pinned",
+      withExceptions = AssertionError.class)
+  void keepsAViewThatIsNamedOnlyInAString() throws Exception {
+    assertThat(queryPostgres18DuringChange("pg_input_is_valid('(a,' || n || ')', 'rate')::text"))
+        .contains("[[\"true\"]]");
+  }
+
+  /** Returns the HTTP result of {@code expression}, during which {@code rate} gains a column. */
+  private static String queryPostgres18DuringChange(String expression) throws Exception {
     Path binaryDirectory =
         Path.of(System.getProperty("crosswind.home"), ".tools/postgresql-18/bin");
     assumeTrue(Files.isDirectory(binaryDirectory), "PostgreSQL 18 is not installed");
@@ -206,15 +223,13 @@ class ViewRowTypeTest {
       TestPostgres.waitUntil(() -> client.getPath("/v1/tables").body().contains("gated"));
       statement.execute(CREATE_SQL);
       ApiClient.Response submission =
-          client.postSql(
-              "SELECT JSON_QUERY(jsonb_build_object('price', n), '$' RETURNING rate)::text FROM sales.gated");
+          client.postSql("SELECT %s FROM sales.gated".formatted(expression));
 
       statement.execute(APPEND_SQL);
       statement.execute("TABLE rate");
       sourceGate.executeScript("SELECT pg_advisory_unlock(42)");
 
-      assertThat(client.getPath(client.waitForQuery(submission) + "/results").body())
-          .contains("[[\"(,10)\"]]");
+      return client.getPath(client.waitForQuery(submission) + "/results").body();
     }
   }
 
