@@ -126,3 +126,7 @@ SELECT branch, coalesce((SELECT name FROM people WHERE id = branch), 'none'), co
 SELECT x.* FROM people p, LATERAL (SELECT p.k, count(*) FROM orders GROUP BY ROLLUP (1) HAVING p.k IS NULL) x;
 SELECT x.* FROM people p, LATERAL (SELECT p.k, branch, count(*) FROM orders GROUP BY GROUPING SETS (1, 2) HAVING p.k = 1 AND count(*) > 0) x;
 SELECT x.* FROM people p, LATERAL (SELECT p.k, branch + 1, count(*) FROM orders GROUP BY ROLLUP (1, 2) HAVING p.k IS NULL) x;
+
+-- A constant Boolean key is folded like any other constant.
+SELECT greatest(true, false), count(*), greatest(true, false) IS NULL OR count(*) < 0 FROM people GROUP BY ROLLUP (1);
+SELECT (1 = 2) IS TRUE, count(*), ((1 = 2) IS TRUE)::text IS NULL OR count(*) < 0 FROM people GROUP BY ROLLUP (1);
