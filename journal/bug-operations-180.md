@@ -6,6 +6,6 @@
 
 **Cause.** A log that cannot start reports no voters, so its node counted itself against the leader in `mayLeadMinority`.
 
-**Fix.** That check protects only a log that has started.
+**Fix.** That check does not protect a log that has not started from a leader with the [same configured voters](bug-operations-190.md).
 
 **Test.** `LogRecoveryTest.replacesTheBackupOfAFormerOnlyVoterWhenTheRoleReturnsToIt` and `repairsADamagedVoterWhileNewVotersAreDown` failed without the fix. Both original cases hold.

@@ -164,8 +164,7 @@ final class VoterSupervisor {
     return membership
         .findLeader()
         .filter(leader -> !leader.equals(localNode))
-        // A damaged or refused log has no voters to compare, and would block its own replacement.
-        .filter(leader -> !voter.isStarted() || !membership.mayLeadMinority(leader))
+        .filter(leader -> !membership.mayLeadMinority(leader) || canReplaceStoppedLog(leader))
         .flatMap(membership::findStatus)
         .map(NodeStatus::role)
         .filter(leader ->
@@ -173,6 +172,19 @@ final class VoterSupervisor {
                     .filter(node -> !node.equals(localNode) && membership.isVoterRunning(node))
                     .count()
                 > leader.activeVoters().size() / 2);
+  }
+
+  /**
+   * A damaged or refused log reports no voters, so its node counts against every leader. A leader
+   * with other configured voters may be a restored node, and must not replace that log.
+   */
+  private boolean canReplaceStoppedLog(String leader) {
+    Set<String> configuredVoters = Set.copyOf(membership.listConfiguredVoters());
+    return !voter.isStarted()
+        && membership
+            .findStatus(leader)
+            .filter(status -> status.role().configuredVoters().equals(configuredVoters))
+            .isPresent();
   }
 
   synchronized void close() {

@@ -1005,6 +1005,37 @@ class TemporaryTableTypesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "an alias list is applied by position to the wider row",
+      withExceptions = AssertionError.class)
+  void viewKeepsItsOrdinalityAfterAnAttributeIsAdded() throws SQLException {
+    assertThat(
+            readViewAfterAttributeChange(
+                "numbered_fee",
+                "SELECT r.n FROM a.%1$s_rows, unnest(ARRAY[fee]) WITH ORDINALITY r (code, net, n)",
+                "ADD ATTRIBUTE tax bigint"))
+        .matches("(?s)1|55000 .*");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PostgreSQL reads an unknown field as a function call",
+      withExceptions = AssertionError.class)
+  void viewDoesNotCallAFunctionInPlaceOfADroppedAttribute() throws SQLException {
+    server.executeScript(
+        "a",
+        "CREATE TYPE tally AS (net int, count bigint); CREATE TABLE tallies AS SELECT (1, 20)::tally AS tally");
+    node.awaitTable("a.tallies");
+    try (Connection connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE VIEW tally_count AS SELECT (tally).count FROM a.tallies");
+    }
+    server.executeScript("a", "ALTER TYPE tally DROP ATTRIBUTE count; CREATE TABLE new_tallies ()");
+    node.awaitTable("a.new_tallies");
+    assertThat(node.query("TABLE tally_count")).matches("(?s)(42703|55000) .*");
+  }
+
+  @Test
   void viewSelectsAFieldAfterAnEarlierAttributeIsDropped() throws SQLException {
     assertThat(
             readViewAfterAttributeChange(

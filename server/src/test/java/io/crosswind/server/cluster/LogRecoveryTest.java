@@ -802,6 +802,40 @@ class LogRecoveryTest {
   }
 
   @Test
+  void keepsTheLogOfTheOnlyVoterBesideAFormerOneWithItsOldConfiguration() throws IOException {
+    TestConfigs.createConfig(directory, 2, ", voter: true", "sources: []");
+    Path file = directory.resolve("crosswind.yaml");
+    String text = Files.readString(file);
+    ClusterConfig firstConfig =
+        ConfigLoader.loadConfig(
+            Files.writeString(file, text.replaceFirst("(n1.*)true", "$1false")));
+    ClusterConfig secondConfig =
+        ConfigLoader.loadConfig(
+            Files.writeString(file, text.replaceFirst("(n0.*)true", "$1false")));
+    cluster = new TestCluster(directory, firstConfig);
+    saveQuery("n0", "first", "SELECT 1");
+    stopNodes("n0");
+    createBackups("n0");
+    startNodes("n0");
+    cluster.updateConfig(secondConfig);
+    waitUntil(() -> listFiles("n0", "log_.*").isEmpty());
+    saveQuery("n1", "acknowledged", "SELECT 1");
+    stopNodes("n0", "n1");
+    restoreBackups("n0");
+    cluster.updateConfig(firstConfig);
+    startNodes("n0");
+    waitUntil(() -> getMembership("n0").findLeader().isPresent());
+
+    cluster.startNodeWithConfig("n1", secondConfig);
+    await()
+        .during(Duration.ofSeconds(10))
+        .atMost(Duration.ofSeconds(20))
+        .until(() -> Files.notExists(directory.resolve("n1", "query-log.damaged")));
+    stopNodes("n0");
+    assertSaved("acknowledged", "n1");
+  }
+
+  @Test
   void repairsADamagedVoterWhileNewVotersAreDown() throws IOException {
     ClusterConfig config = startThreeOfFiveVoters();
     stopNodes("n2");

@@ -107,12 +107,16 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void startNode(String id) {
-    TcpExchange exchange = new TcpExchange(config, id);
-    Cluster cluster = new Cluster(config, id, directory.resolve(id), exchange);
+    startNodeWithConfig(id, config);
+  }
+
+  void startNodeWithConfig(String id, ClusterConfig nodeConfig) {
+    TcpExchange exchange = new TcpExchange(nodeConfig, id);
+    Cluster cluster = new Cluster(nodeConfig, id, directory.resolve(id), exchange);
     cluster.getQueryLog().onTakeover(takeovers::add);
     var results =
         new ReplicatedResultStore(
-            config, directory.resolve(id, "results"), exchange, cluster.getMembership());
+            nodeConfig, directory.resolve(id, "results"), exchange, cluster.getMembership());
     results.watchQueryLog(cluster.getQueryLog());
     nodes.put(id, new TestNode(exchange, cluster, results));
     exchange.start();

@@ -131,6 +131,15 @@ class ViewRowTypeTest {
   }
 
   @Test
+  void keepsNestedRowTypesInAColumnDefinitionList() throws Exception {
+    assertThat(
+            queryDuringChange(
+                APPEND_SQL,
+                "SELECT to_json(x.r) FROM sales.gated, jsonb_to_record(jsonb_build_object('r', jsonb_build_object('inner_row', jsonb_build_object('price', n)))) x (r nested)"))
+        .isEqualTo("[{\"inner_row\":{\"tariff\":null,\"price\":10}}]");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "constants are printed on a connection that lacks the restored row type",
       withExceptions = AssertionError.class)

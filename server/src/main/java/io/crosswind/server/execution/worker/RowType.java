@@ -8,7 +8,7 @@ import io.crosswind.planner.schema.TableName;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -33,9 +33,9 @@ public record RowType(TableName relation, List<String> columns) {
       Pattern.compile(
           "(?:::| AS |RETURNING |[a-z0-9_\"] |\\[name=)(?=%1$s\\.%1$s)".formatted(IDENTIFIER));
 
-  /** Returns the row types that {@code stageText} names, and those of their columns. */
+  /** Returns the row types that {@code stageText} names, each after those of its columns. */
   static List<RowType> listUsedTypes(String stageText, Catalog catalog) {
-    Set<RowType> types = new LinkedHashSet<>();
+    SequencedSet<RowType> types = new LinkedHashSet<>();
     collectTypes(stageText, catalog, types);
     return List.copyOf(types);
   }
@@ -78,7 +78,7 @@ public record RowType(TableName relation, List<String> columns) {
         + (collation == null ? "" : " COLLATE " + collation);
   }
 
-  private static void collectTypes(String text, Catalog catalog, Set<RowType> types) {
+  private static void collectTypes(String text, Catalog catalog, SequencedSet<RowType> types) {
     Matcher name = TYPE_NAME.matcher(text);
     while (name.find()) {
       Optional<RowType> type =
@@ -87,6 +87,7 @@ public record RowType(TableName relation, List<String> columns) {
               catalog);
       if (type.isPresent() && types.add(type.get())) {
         type.get().columns().forEach(column -> collectTypes(column, catalog, types));
+        types.addLast(type.get());
       }
     }
   }
