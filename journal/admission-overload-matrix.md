@@ -33,19 +33,19 @@ simulated WAN another. The rest of the machine was busy. `link` and `source_link
 
 Where goodput exceeds 100%, the capacity was measured too low, probably on JVMs that were still compiling, and the multiples are that much
 smaller: `heap` at 10x was about five times the best rate. `heap` saturated the nodes' cores as well, and most of its refusals name a node.
-The failed cell is in bug-K35.md.
+The failed cell is in bugs/bug-K35.md.
 
 | Load, with three cores for all nodes and two for the sources | Result | Verdict |
 |---|---|---|
 | `steady`: `freight` on 10 sources and five nodes, 3,000 queries an hour for 2 minutes | None of 88 refused; median estimate error 4% | Passed |
 | Three bursts of 200 of its queries that took under 0.5 s | None refused; the last answers after 4.4, 3.2 and 3.2 s | Passed |
-| Three bursts of 200 `dashboard` queries | 42, 13 and 0 refused, although the rest ended within 2.5 s (bug-K53.md) | **Failed** |
+| Three bursts of 200 `dashboard` queries | 42, 13 and 0 refused, although the rest ended within 2.5 s (bugs/bug-K53.md) | **Failed** |
 
-The overload of bug-K18.md, which hits new nodes with a mix of large queries, had 2 of 64, 0 of 60 and 7 of 66 accepted queries late in three runs: **failed**.
+The overload of bugs/bug-K18.md, which hits new nodes with a mix of large queries, had 2 of 64, 0 of 60 and 7 of 66 accepted queries late in three runs: **failed**.
 
 ## Second run
 
-At `30adc076`, after the fix of bug-K53.md, on the same cores. The other four resources were not repeated.
+At `30adc076`, after the fix of bugs/bug-K53.md, on the same cores. The other four resources were not repeated.
 
 | Load | Result | Verdict |
 |---|---|---|
@@ -54,11 +54,11 @@ At `30adc076`, after the fix of bug-K53.md, on the same cores. The other four re
 | `source_link` at 10x | 76 of 124 accepted queries were late, up to 33 s | **Failed** |
 | `steady`, and three bursts of its short queries | None refused; median estimate error 4% on the steady load | Passed |
 | Six bursts of 200 `dashboard` queries | None refused; the last answers after 2.6 to 3.4 s | Passed |
-| The overload of bug-K18.md, three runs | 6 of 52, 1 of 63 and 2 of 56 accepted queries were late, up to 17 s | **Failed** |
+| The overload of bugs/bug-K18.md, three runs | 6 of 52, 1 of 63 and 2 of 56 accepted queries were late, up to 17 s | **Failed** |
 
 ## Third run
 
-After the second fix of bug-K35.md, on the same cores of a busy machine. Only `source_link` was repeated, on one cluster.
+After the second fix of bugs/bug-K35.md, on the same cores of a busy machine. Only `source_link` was repeated, on one cluster.
 
 | Load | Accepted | Late | Longest, s | Refused | Goodput | Verdict |
 |---|---|---|---|---|---|---|
@@ -68,7 +68,7 @@ After the second fix of bug-K35.md, on the same cores of a busy machine. Only `s
 
 ## Fourth run
 
-With the fix of bug-slow-start-estimates.md, before its limit was confined to a slow start, on six cores of a busy machine. `source`, `link` and `source_link` were not repeated.
+With the fix of bugs/bug-slow-start-estimates.md, before its limit was confined to a slow start, on six cores of a busy machine. `source`, `link` and `source_link` were not repeated.
 
 | Load | Late of accepted at 2x, 5x and 10x | Goodput | Verdict |
 |---|---|---|---|
@@ -83,7 +83,7 @@ Its second cell reported a wrong answer 0.3 s after a timeout had begun to stop 
 
 ## Sources and links after the change of the saturated rate
 
-One run at `4d677394` (bug-history-110.md), on six shared cores of a busy machine. No accepted query was late, and all nine cells passed.
+One run at `4d677394` (bugs/bug-history-110.md), on six shared cores of a busy machine. No accepted query was late, and all nine cells passed.
 
 | Load | Accepted at 2x, 5x and 10x | Longest, s | Goodput |
 |---|---|---|---|

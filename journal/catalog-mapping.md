@@ -26,7 +26,7 @@ unrelated `status` types would merge, and neither source could then evaluate a f
 expression that names the type until its migration.
 
 Deterministic OIDs would need PostgreSQL's binary upgrade mode, which refuses ordinary logins. Instead a node alters enums in
-place, and drops only the types that changed and those built on them. For equal OIDs on all nodes, see bug-K12.md.
+place, and drops only the types that changed and those built on them. For equal OIDs on all nodes, see bugs/bug-K12.md.
 
 Extension types were opaque, so polymorphic operators applied to them: `ltree || text` concatenated text. PostgreSQL's own type
 extensions are now installed on the node, in `public`. In `pg_catalog` they would have looked built in to the planner. IS DISTINCT

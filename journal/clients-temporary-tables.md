@@ -10,7 +10,7 @@ pooled and a source has no temporary tables, so neither can simply hold the rows
 | **Rows in the session; each write runs on a copy that is rolled back** | PostgreSQL's semantics and errors, no state outside the session, and savepoints are references to immutable versions | Each write creates the table again. A table with a unique key is reloaded for each write, so single-row inserts into it are quadratic. |
 
 A query reads a table as a view over one `text[]` parameter per column, so the planner needs no new
-operator. bug-clients-11.md describes how its name is resolved, and bug-clients-7.md how a write
+operator. bugs/bug-clients-11.md describes how its name is resolved, and bugs/bug-clients-7.md how a write
 restores its definition.
 
 Values are stored in ISO and full-precision text. The settings of the session that wrote them would

@@ -28,5 +28,5 @@ The saved text is `pg_get_viewdef` of a temporary view. The client's text would 
 with `search_path` and the time zone. The canonical text has other views expanded and the user
 substituted, which would lose grants on views and later replacements.
 
-bug-clients-2.md describes how changes commit, bug-clients-5.md how other nodes see them, and
-bug-clients-1.md and bug-clients-24.md where the deparsed text is not enough.
+bugs/bug-clients-2.md describes how changes commit, bugs/bug-clients-5.md how other nodes see them, and
+bugs/bug-clients-1.md and bugs/bug-clients-24.md where the deparsed text is not enough.

@@ -82,7 +82,7 @@ Each seed ran once, with all five plans for each query, on five cores that build
 | 9002 | general | mixed | regional | 400 | 391 | 1,955 | 0 |
 | 9003 | preconditions | mixed | single_node | 1,000 | 982 | 4,910 | 0 |
 | 9004 | special_values | same | single_node | 600 | 571 | 2,855 | 0 |
-| 9005 | general | same | single_node | 1,000 | 989 | 4,941 | 1 timeout: bug-exactness-40.md |
+| 9005 | general | same | single_node | 1,000 | 989 | 4,941 | 1 timeout: bugs/bug-exactness-40.md |
 | 9006 | special_values | mixed | single_node | 800 | 800 | 4,000 | 0 |
 
 The 74 other queries were skipped because the reference failed (63), took over 250 ms (8) or returned over 30,000 rows (3).
@@ -112,9 +112,9 @@ The target was again no difference in 20,000 executions. **It was missed by one 
 | 9105 | special_values | same | regional | 400 | 377 | 1,885 | 0 |
 
 The error was 21000, with `crosswind.disabled_rewrites = 'all'`, for `SELECT (SELECT ...) AS c FROM t15 ORDER BY key_int8 DESC, c LIMIT 2`. The reference has an index on `key_int8`, and
-sorts incrementally, which evaluates the subquery only for the first rows: see bug-exactness-seed-9100.md.
+sorts incrementally, which evaluates the subquery only for the first rows: see bugs/bug-exactness-seed-9100.md.
 
-Seeds 9106 to 9111 (general, single_node, 700 queries each, `--variant forced_switches`) added 4,153 executions with no other rows, and three timeouts: see bug-exactness-seed-9111.md.
+Seeds 9106 to 9111 (general, single_node, 700 queries each, `--variant forced_switches`) added 4,153 executions with no other rows, and three timeouts: see bugs/bug-exactness-seed-9111.md.
 
 ## New seeds on d95b5b17
 None of 10,925 executions differed. The layout was single_node, on three shared cores. Independent tests of the same commit found exactness-100 and exactness-110, which these runs missed.

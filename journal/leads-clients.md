@@ -1,6 +1,6 @@
 # Leads from the independent tests of the SQL clients
 
-Those with their own file are bug-clients-lead-*.md and bug-K42.md. "Run" names a test unless it is `SessionEquivalenceTest`.
+Those with their own file are bug-clients-lead-*.md and bugs/bug-K42.md. "Run" names a test unless it is `SessionEquivalenceTest`.
 
 | Lead | Verdict | Checked |
 |---|---|---|
@@ -18,5 +18,5 @@ Those with their own file are bug-clients-lead-*.md and bug-K42.md. "Run" names 
 | A temporary table named `text` breaks `CREATE TEMP TABLE AS`. | An error, seen once. | Not tried |
 | One client received nothing for 90 s under faults. | No statement or node was recorded. | Not tried |
 | psql 15's inline `\copy ... FROM stdin CSV` fails on a node with PostgreSQL 18. | PostgreSQL 18 does the same: it reads the `\.` that this psql sends as data, and even stores it in a table of one text column. The text format works. | Run on both |
-| `CREATE TEMP TABLE AS` of the smallest interval fails with 22007. | True, and open: PostgreSQL cannot parse its own text of that value. See bug-engine-lead-interval.md. | Run |
+| `CREATE TEMP TABLE AS` of the smallest interval fails with 22007. | True, and open: PostgreSQL cannot parse its own text of that value. See bugs/bug-engine-lead-interval.md. | Run |
 | A recursive term with `GROUP BY` fails with 0A000 under `SEARCH` or `CYCLE`. | True, and unchanged. PostgreSQL 18.6 has no right answer to match: it fails with 42804 or XX000 under one clause, and under both returns one of three rows. Without the clauses, the rows match. | Run on both, by hand |

@@ -4,7 +4,7 @@ An independent check of clients' records under faults left these leads without s
 
 | Lead | Verdict | Fix | Test |
 |---|---|---|---|
-| A node whose clock is behind serves expired small results | Confirmed from the code: the wall clock alone decided that a result was still retained. | The log's clock decides; see bug-history-41.md. A wall clock that is behind delays the expiry by at most a minute. | `ClusterTest.retentionEndsOnANodeWhoseWallClockIsBehind`, which uses a new method and so was not run on the old code |
+| A node whose clock is behind serves expired small results | Confirmed from the code: the wall clock alone decided that a result was still retained. | The log's clock decides; see bugs/bug-history-41.md. A wall clock that is behind delays the expiry by at most a minute. | `ClusterTest.retentionEndsOnANodeWhoseWallClockIsBehind`, which uses a new method and so was not run on the old code |
 | A node exits with "initdb failed" and no reason if its disk fills during its start | Seen once among 68 faults, and not repeated. | None tried. | None |
 | A takeover's planning ignores `statement_timeout` | Reproduced: the query failed with 08001 instead of 57014. | The wait for the catalog and each retry check the query's timeout. Retries are up to 1 s apart. | `TakeoverTest.statementTimeoutEndsThePlanningOfATakeover` |
 | `statement_timeout` fires 2 s late | Two causes reproduced; the tester's own is unknown. A SQL query waited for its save while a voter was paused. Planning that waits for a gateway gave each search another millisecond. | The timeout or a cancellation ends the wait for the save. No search starts after the timeout. | `QuorumLossTest.statementTimeoutEndsTheWaitForTheSave`, `PlanningGateTest.startsNoSearchAfterTheStatementTimeout` |
@@ -14,4 +14,4 @@ An independent check of clients' records under faults left these leads without s
 
 From the code, 42501 is also possible if a configured view or the user's grants change between a query's analysis and its check of the grants. That was not reproduced.
 
-For the waits of an analysis, see bug-analysis-timeout.md. From the code, an HTTP query's timeout is reported late while its coordinator's failure is being detected.
+For the waits of an analysis, see bugs/bug-analysis-timeout.md. From the code, an HTTP query's timeout is reported late while its coordinator's failure is being detected.

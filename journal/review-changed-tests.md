@@ -23,7 +23,7 @@ A reviewer who wrote none of these changes read each hunk of `git diff adb705f5`
 | `.ci/run` | The same fault options, with the JVM's default compilers. |
 | All others | As strict: changed signatures, formats or fixtures. |
 
-**Lead, from reading only.** No code reads the `deliveries.v1` of 0.2.0. A query whose delivery was recorded only there when all nodes stopped for the upgrade may not be reported as succeeded. It was later reproduced and fixed: bug-operations-131.md.
+**Lead, from reading only.** No code reads the `deliveries.v1` of 0.2.0. A query whose delivery was recorded only there when all nodes stopped for the upgrade may not be reported as succeeded. It was later reproduced and fixed: bugs/bug-operations-131.md.
 
 ## Later edits
 

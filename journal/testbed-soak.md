@@ -40,4 +40,4 @@ Both ended with the verdict `FAILED`, and neither had a wrong answer. A run of t
 | 59 minutes at twice the rate, on a machine of its own | 60,207 correct, none refused or failed | Disk 361 to 408 MB; everything else steady |
 
 In the first run the heaps fell back to 245 MB in the last quarter, and the descriptors stayed near 778 for the last 16 minutes.
-In the second, the audit log would explain about half of the growth and the query log's sawtooth the rest. bug-K20.md has the later measurements, and the change to segments and snapshots.
+In the second, the audit log would explain about half of the growth and the query log's sawtooth the rest. bugs/bug-K20.md has the later measurements, and the change to segments and snapshots.

@@ -33,7 +33,7 @@ record Demand(long stageId, Resource resource, double amount, @Nullable LinkStat
   /** Smaller transfers overtake the queue of a link. */
   private static final double MIN_QUEUED_BYTE_COUNT = 30_000;
 
-  /** At each end of a transfer. No stage's work includes it. See journal/bug-K18.md. */
+  /** At each end of a transfer. No stage's work includes it. See journal/bugs/bug-K18.md. */
   private static final double TRANSFER_CPU_SECONDS_PER_BYTE = 15e-9;
 
   Demand(long stageId, Resource resource, double amount) {

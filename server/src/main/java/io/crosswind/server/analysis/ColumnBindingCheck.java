@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>PostgreSQL resolves a name to the first of several candidates. This check accepts only the
  * first candidate that a table could supply, so it needs no record of an earlier schema. See
- * journal/bug-access-50.md.
+ * journal/bugs/bug-access-50.md.
  */
 public final class ColumnBindingCheck {
   // The values of RTEKind.

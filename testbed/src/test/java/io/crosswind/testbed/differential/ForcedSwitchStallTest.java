@@ -17,7 +17,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Test;
 
-/** Repeats the generated query of {@code journal/bug-exactness-40.md} on a new node. */
+/** Repeats the generated query of {@code journal/bugs/bug-exactness-40.md} on a new node. */
 class ForcedSwitchStallTest {
   private static final long SCHEMA_SEED = 9005;
   private static final int CONNECTION_COUNT = 8;

@@ -21,7 +21,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
-/** Repeats the burst of {@code journal/bug-history-130.md} on links of 1 Mbit/s. */
+/** Repeats the burst of {@code journal/bugs/bug-history-130.md} on links of 1 Mbit/s. */
 class LargeStatementBurstTest {
   private static final List<String> REGIONS = List.of("east", "west", "south");
   private static final Duration TIMEOUT = Duration.ofSeconds(15);

@@ -26,7 +26,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Repeats the failovers of {@code journal/bug-history-110.md}. */
+/** Repeats the failovers of {@code journal/bugs/bug-history-110.md}. */
 class RepeatedFailoverTest {
   private static final List<String> REGIONS = List.of("east", "west", "south");
   private static final int BURST_QUERY_COUNT = 30;

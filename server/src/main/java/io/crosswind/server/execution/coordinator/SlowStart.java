@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
 /**
  * Defers the admission of a burst until its first queries have measured their work at the nodes,
  * which the formulas can underestimate 50-fold. Each query shape has a limit on concurrent queries
- * that grows by one with each success. Thread-safe. See journal/bug-overload-30.md.
+ * that grows by one with each success. Thread-safe. See journal/bugs/bug-overload-30.md.
  */
 final class SlowStart {
   static final long MAX_WAIT_MILLIS = 5_000;

@@ -30,7 +30,8 @@ import java.util.function.Consumer;
  *
  * <p>Stages whose state cannot spill may each fit into memory alone, and all fail together. Once
  * one has failed beside another large stage, the stages of its shape are <i>exclusive</i>: they run
- * one at a time, unless their inputs are much smaller than its own. See journal/bug-overload-31.md.
+ * one at a time, unless their inputs are much smaller than its own. See
+ * journal/bugs/bug-overload-31.md.
  */
 final class OperatorSlots {
   private static final long HEAP_BYTES_PER_STAGE = 128 << 20;

@@ -8,7 +8,7 @@ import io.crosswind.server.postgres.CommandResult;
  *
  * @param canShareSnapshots whether an imported snapshot equals the exported one. It does not on a
  *     standby, where the importer can take running transactions for aborted and marks their rows as
- *     such on disk, nor under {@code old_snapshot_threshold}. See journal/bug-sources-1.md.
+ *     such on disk, nor under {@code old_snapshot_threshold}. See journal/bugs/bug-sources-1.md.
  * @param roleSettingsHash identifies the settings that the role gets at login
  */
 record LoginState(boolean canShareSnapshots, long roleSettingsHash, boolean isInRecovery) {
