@@ -1,0 +1,137 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code at its time; [the manual](../README.md#documentation) describes today's.
+
+[bugs/](bugs/) has one entry for each bug, named `bug-AREA-NUMBER.md` or `bug-TOPIC.md`, with its cause and fix. Search it with `git grep -il WORD journal/bugs`. Three of them also hold a design:
+[reading standbys](bugs/bug-sources-1.md), [names in granted views](bugs/bug-access-50.md) and [what a saved view depends on](bugs/bug-clients-160.md).
+
+## Analysis and exactness
+
+- [Planning from PostgreSQL's analyzed tree](analyzed-tree.md)
+- [One answer from servers that differ](exactness-across-servers.md)
+- [Checking the promises after the optimizer and the engine were replaced](exactness-faults-on-the-algebra.md)
+- [An independent check of answers and promises](exactness-independent-check.md)
+- [Finding wrong answers with generated queries](exactness-query-generator.md)
+- [Analyzing SQL in the private PostgreSQL](local-analysis.md)
+- [Typed rows from the source to the client](typed-rows.md)
+
+## Planner
+
+- [The logical rules](logical-rules.md)
+- [An optimizer on a typed algebra](optimizer.md)
+- [Reading a key range before its keys are known](planner-key-range-prediction.md)
+- [Late fetch, gateway filters and skewed lookups](planner-late-fetch-and-gateway-filters.md)
+- [Semi-join reductions as optional conjuncts](planner-reductions.md)
+- [Searching plans in a few milliseconds](planner-search.md)
+- [How the planner represents SQL](planner-sql-representation.md)
+- [Planning time](planning-time.md)
+
+## Cost model
+
+- [Estimates in bursts](cost-burst-estimates.md)
+- [Measuring links without paying for it](cost-link-model.md)
+- [One filter for links, load and disks](cost-one-filter.md)
+- [An oracle for adaptive planning](cost-oracle.md)
+- [One estimator over physical quantities](cost-quantities.md)
+- [Telling work from load](cost-work-and-load.md)
+
+## Execution and plan switches
+
+- [The CPU of a key lookup](cpu-per-query.md)
+- [Execution: what the fault checker found](execution-failures.md)
+- [Forced spills, and stages that restart](execution-forced-spills.md)
+- [Execution: hedges, and what an overrun means](execution-hedges.md)
+- [Execution: when to switch, and to what](execution-plan-switches.md)
+- [Range partitions and hot keys](execution-ranges-and-hot-keys.md)
+- [Execution: when a running plan is reviewed](execution-review-triggers.md)
+- [Execution: one mechanism for switches, retries and chunks](execution-stage-identity.md)
+- [Plan switches under the text planner](execution-switch-measurements.md)
+- [One rule for switching](execution-switch-rule.md)
+- [Execution: a node's own time right after it starts](execution-warm-up.md)
+- [Whole-table queries against their roofline](execution-whole-tables.md)
+- [Running stages on a node](local-stage-execution.md)
+- [A vectorized engine for node stages](vectorized-engine.md)
+
+## Admission and overload
+
+- [One delay controller in place of the throttles](admission-delay-controller.md)
+- [Herding and overload](admission-herding-and-overload.md)
+- [Binding a query to a replica late](admission-late-binding.md)
+- [Overload of the coordinators' CPU](admission-node-overload.md)
+- [Overload of each resource](admission-overload-matrix.md)
+
+## Sources
+
+- [Detecting DDL under a snapshot](source-ddl-checks.md)
+- [Fencing gateways, and noticing restarts](source-fencing.md)
+- [Merging the scans of one dashboard](source-merged-scans.md)
+- [Results from distant servers](source-packed-rows.md)
+- [Slots, and several statements on one connection](source-pipelining.md)
+- [One scan schedule for each server](source-scan-schedule.md)
+- [One snapshot for each source, at no extra round trip](source-snapshots.md)
+- [Splitting key lookups over connections](source-splitting.md)
+
+## Catalog and configuration
+
+- [Importing and merging schemas](catalog-import.md)
+- [Sources that have grown apart](catalog-mapping.md)
+- [What the catalog may assume about a source](catalog-proofs.md)
+- [Stale and missing statistics](catalog-statistics.md)
+
+## Cluster and transport
+
+- [Encoding batches for the WAN](batch-encoding.md)
+- [The CPU of an idle node, and of the query log](cluster-idle-cpu.md)
+- [The query log](cluster-query-log.md)
+- [Nodes that fail without exiting, and faults that end soon](cluster-sick-nodes.md)
+- [Takeover](cluster-takeover.md)
+- [A schema for messages and stored records](exchange-schema.md)
+- [Transfers over slow links](exchange-slow-links.md)
+- [The transport between nodes](exchange-transport.md)
+
+## Clients and security
+
+- [Grants in the catalog, and the system tables](clients-catalog-and-grants.md)
+- [Saying why a query was slow](clients-console.md)
+- [Large exports](clients-export.md)
+- [The CPU of a lookup over HTTP](clients-http-lookups.md)
+- [Keeping one user from stopping a node](clients-isolation.md)
+- [Serving the PostgreSQL protocol](clients-protocol.md)
+- [Temporary tables](clients-temporary-tables.md)
+- [Views as grants, and views that users save](clients-views.md)
+- [What TLS costs on the main job](security-tls-cost.md)
+
+## Scale
+
+- [Analyst workload on separate machines](scale-analyst-runs.md)
+- [Bursts of 1,000 queries](scale-bursts.md)
+- [Runs on separate machines with the previous release](scale-earlier-runs.md)
+- [Queries over many partitions](scale-fan-out.md)
+- [Sources larger than memory](scale-large-sources.md)
+- [Load and source count on separate machines](scale-separate-machines.md)
+
+## Benchmarks, testbed and tests
+
+- [The freight benchmark's last full record](benchmark-freight.md)
+- [Making the comparison with Trino and postgres_fdw fair](benchmark-peers.md)
+- [A benchmark that the optimizer was not tuned on](benchmark-query-generator.md)
+- [Rooflines and critical paths in the benchmark](benchmark-rooflines.md)
+- [CPU shares and slowdown of sources](testbed-cpu-shares.md)
+- [The fault checker](testbed-fault-checker.md)
+- [Detecting growth in a long run](testbed-soak.md)
+- [The simulated WAN](testbed-wan.md)
+
+## Reviews and verdicts on suspected bugs
+
+- [Leads from the independent tests of access control](leads-access.md)
+- [Leads from the independent tests of the SQL clients](leads-clients.md)
+- [Verdicts on the leads about durability](leads-durability.md)
+- [Verdicts on the leads about execution on the nodes](leads-engine.md)
+- [Leads from a check of clients' records](leads-history.md)
+- [Leads from the independent tests of operations](leads-operations.md)
+- [Verdicts on the leads about the optimizer](leads-optimizer.md)
+- [Verdicts on the leads about overload](leads-overload.md)
+- [Verdicts on the leads about sources](leads-sources.md)
+- [Leads from the independent tests of plan switches](leads-switching.md)
+- [Review of the tests that lost lines since 0.2.0](review-changed-tests.md)
+- [The manual of 0.3.0 against the promises of 0.2.0](review-promises.md)
