@@ -96,6 +96,9 @@ public interface ServerSession extends AutoCloseable {
 
   ProbeSample probeLoad(int clockReadCount, int paddingByteCount);
 
+  /** Returns the server instance that every connection of this session reaches. */
+  ServerInstance getInstance();
+
   LogPosition readLogPosition();
 
   boolean isInRecovery();

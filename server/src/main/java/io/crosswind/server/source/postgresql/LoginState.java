@@ -2,6 +2,7 @@ package io.crosswind.server.source.postgresql;
 
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.source.ServerInstance;
 
 /**
  * What must be equal for all connections of a session.
@@ -11,7 +12,11 @@ import io.crosswind.server.postgres.CommandResult;
  *     such on disk, nor under {@code old_snapshot_threshold}. See journal/bugs/bug-sources-1.md.
  * @param roleSettingsHash identifies the settings that the role gets at login
  */
-record LoginState(boolean canShareSnapshots, long roleSettingsHash, boolean isInRecovery) {
+record LoginState(
+    ServerInstance instance,
+    boolean canShareSnapshots,
+    long roleSettingsHash,
+    boolean isInRecovery) {
   private static final String SQL =
       """
       SELECT NOT pg_is_in_recovery()
@@ -21,7 +26,8 @@ record LoginState(boolean canShareSnapshots, long roleSettingsHash, boolean isIn
           WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
             AND setrole IN (0, quote_ident(session_user)::regrole::oid)
           ORDER BY setdatabase, setrole)::text, 0),
-        pg_is_in_recovery()\
+        pg_is_in_recovery(),
+        (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint, current_setting('port')\
       """;
 
   static Command createCommand() {
@@ -29,9 +35,11 @@ record LoginState(boolean canShareSnapshots, long roleSettingsHash, boolean isIn
   }
 
   static LoginState parseResult(CommandResult result) {
+    CommandResult.Row row = result.getFirstRow();
     return new LoginState(
-        result.getFirstRow().getBoolean(0),
-        result.getFirstRow().getLong(1),
-        result.getFirstRow().getBoolean(2));
+        new ServerInstance(row.getLong(3), Math.toIntExact(row.getLong(4))),
+        row.getBoolean(0),
+        row.getLong(1),
+        row.getBoolean(2));
   }
 }

@@ -20,6 +20,7 @@ import io.crosswind.server.source.ProbeSample;
 import io.crosswind.server.source.SaturatedTransfer;
 import io.crosswind.server.source.ScannedPartition;
 import io.crosswind.server.source.SchemaReader;
+import io.crosswind.server.source.ServerInstance;
 import io.crosswind.server.source.ServerSession;
 import io.crosswind.server.source.SourceErrors;
 import io.crosswind.server.source.SourceStatement;
@@ -238,6 +239,11 @@ final class PostgresSession implements ServerSession {
       recordRoundTrip(sample.roundTripSeconds());
     }
     return sample;
+  }
+
+  @Override
+  public ServerInstance getInstance() {
+    return loginState.instance();
   }
 
   @Override
