@@ -52,11 +52,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * <p>The directory of 0.2.0 has a join instead of the plan switches, saved views in its snapshot
  * and its log, and a users file. Its times are in the past, as if this node's clock were ahead.
  * Builds of 0.3.0 wrote the directories with query logs of versions 3 and 4 in the same way, with
- * one page for each result and no cancellation.
+ * one page for each result and no cancellation. The directory of the released 0.3.0 has the
+ * cancellation, views with an enum constant and a whole row, and every cache.
  */
 class UpgradeTest {
   private static final String CUSTOMERS_PATH = "/v1/queries/01MBRVFZHR9NTK1J54S9BQV8QN/results";
   private static final String ARCHIVE_WITH_VIEWS = "/data_directory_0.2.0.zip";
+  private static final String ARCHIVE_OF_0_3_0 = "/data_directory_0.3.0.zip";
 
   @ParameterizedTest
   @ValueSource(
@@ -65,7 +67,8 @@ class UpgradeTest {
         "/data_directory_0.1.0_final.zip",
         ARCHIVE_WITH_VIEWS,
         "/data_directory_log_v3.zip",
-        "/data_directory_log_v4.zip"
+        "/data_directory_log_v4.zip",
+        ARCHIVE_OF_0_3_0
       })
   void servesReportsAndResultsOfEarlierReleaseAndFinishesItsRunningQuery(String archiveName)
       throws Exception {
@@ -100,8 +103,34 @@ class UpgradeTest {
           assertViews(cluster);
           assertUsers(cluster.getDirectory());
         }
+        if (archiveName.equals(ARCHIVE_OF_0_3_0)) {
+          assertThat(cluster.runQuery(0, "TABLE snapshot_gold UNION ALL TABLE log_gold"))
+              .isEqualTo("6|6; 6|6");
+        }
         cluster.stopNode(0);
       }
+    }
+  }
+
+  @Test
+  void describesUnreachableSourcesFromTheSchemaCacheOfEarlierRelease() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1)) {
+      cluster.stopNode(0);
+      cluster.getSource().executeScript("postgres", "ALTER ROLE reader NOLOGIN");
+      MoreFiles.deleteRecursively(
+          cluster.getDataDirectory(0), RecursiveDeleteOption.ALLOW_INSECURE);
+      extractArchive(ARCHIVE_OF_0_3_0, cluster.getDirectory());
+
+      cluster.startNode(0);
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() ->
+              assertThat(
+                      cluster.runQuery(
+                          0,
+                          "SELECT column_name, udt_name FROM information_schema.columns WHERE table_schema = 'public' AND table_name = 'customers' ORDER BY ordinal_position"))
+                  .isEqualTo("id|int4; name|text; tier|tier; joined_on|date"));
     }
   }
 
