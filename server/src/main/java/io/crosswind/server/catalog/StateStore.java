@@ -26,20 +26,8 @@ final class StateStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateStore.class);
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
-  /** Holds the format version. */
+  /** Holds the format version. No release wrote versions 3 to 6. */
   private static final String FILE_SUFFIX = ".v7.json";
-
-  /** Version 6 lacks the IDs of attributes. It is deleted like version 3. */
-  private static final String VERSION_6_SUFFIX = ".v6.json";
-
-  /** Version 5 lacks the import number. It is deleted like version 3. */
-  private static final String VERSION_5_SUFFIX = ".v5.json";
-
-  /** Version 4 lacks the write constraints of domains. It is deleted like version 3. */
-  private static final String VERSION_4_SUFFIX = ".v4.json";
-
-  /** Version 3 lacks the defaults of domains. Such a file is deleted once it has a successor. */
-  private static final String VERSION_3_SUFFIX = ".v3.json";
 
   /** Version 2 lacks some components, which read as empty. */
   private static final String VERSION_2_SUFFIX = ".v2.json";
@@ -64,13 +52,7 @@ final class StateStore {
   }
 
   Optional<SourceState> loadState(String source) {
-    Optional<SourceState> cached =
-        readFile(directory.resolve(source + FILE_SUFFIX), SourceState.class);
-    return cached
-        .or(() -> readFile(directory.resolve(source + VERSION_6_SUFFIX), SourceState.class))
-        .or(() -> readFile(directory.resolve(source + VERSION_5_SUFFIX), SourceState.class))
-        .or(() -> readFile(directory.resolve(source + VERSION_4_SUFFIX), SourceState.class))
-        .or(() -> readFile(directory.resolve(source + VERSION_3_SUFFIX), SourceState.class))
+    return readFile(directory.resolve(source + FILE_SUFFIX), SourceState.class)
         .or(() ->
             readFile(bindingsDirectory.resolve(source + BINDINGS_SUFFIX), TableBindings.class)
                 .map(bindings -> SourceState.create(null, bindings, List.of(), null, List.of())))
@@ -141,10 +123,6 @@ final class StateStore {
         savedBindings.put(source, state.bindings());
       }
       writeFile(directory, source + FILE_SUFFIX, state);
-      Files.deleteIfExists(directory.resolve(source + VERSION_6_SUFFIX));
-      Files.deleteIfExists(directory.resolve(source + VERSION_5_SUFFIX));
-      Files.deleteIfExists(directory.resolve(source + VERSION_4_SUFFIX));
-      Files.deleteIfExists(directory.resolve(source + VERSION_3_SUFFIX));
     } catch (IOException failure) {
       LOGGER.warn("cannot cache the schema of source {}: {}", source, failure.toString());
     }

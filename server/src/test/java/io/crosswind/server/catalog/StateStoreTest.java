@@ -25,34 +25,34 @@ class StateStoreTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"0.2.0, 2", "log_v3, 3", "log_v4, 5"})
-  void readsTheSchemaOfAnEarlierBuild(String archiveSuffix, int version) throws IOException {
+  @CsvSource({"0.2.0, 2", "0.3.0, 7"})
+  void readsTheSchemaOfAnEarlierRelease(String archiveSuffix, int version) throws IOException {
     assertThat(loadSchema(readCache(archiveSuffix, version), version).tables())
         .extracting(table -> table.name().name())
         .contains("customers");
   }
 
   @Test
-  void readsASchemaOfVersion4WithoutWriteConstraints() throws IOException {
+  void readsASchemaWithoutWriteConstraints() throws IOException {
     JsonNode cache = readCache("log_v4", 5);
     cache
         .findParents("writeConstraints")
         .forEach(type -> ((ObjectNode) type).remove("writeConstraints"));
 
-    SourceSchema.Type domain = loadSchema(cache, 4).types().getFirst();
+    SourceSchema.Type domain = loadSchema(cache, 2).types().getFirst();
     assertThat(domain.defaultSql()).isEqualTo("1");
     assertThat(domain.writeConstraints()).isEmpty();
   }
 
   @Test
-  void mergesAMultirangeOfVersion3WithThatOfANewImport() throws IOException {
+  void mergesAMultirangeOfAnOldCacheWithThatOfANewImport() throws IOException {
     var merger =
         new TypeMerger(
             Map.of(
                 "cached",
-                loadSchema(readCache("log_v3", 3), 3),
+                loadSchema(readCache("log_v3", 3), 2),
                 "imported",
-                loadSchema(readCache("log_v4", 5), 5)),
+                loadSchema(readCache("log_v4", 5), 7)),
             Set.of());
     ValueType type = ValueType.of("public.timemultirange");
 
