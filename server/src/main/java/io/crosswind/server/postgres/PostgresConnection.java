@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,12 @@ public final class PostgresConnection implements AutoCloseable {
   private final MessageWriter writer;
   private final Map<String, CachedStatement> cachedStatements = new ConcurrentHashMap<>();
   private int processId;
+
+  /** With {@code secretKey}, the BackendKeyData, which a proxy may have generated. */
+  private int cancelProcessId;
+
   private int secretKey;
+  private Set<String> frozenParameters = Set.of();
   private @Nullable List<QueryError> collectedNotices;
   private volatile boolean isInTransaction;
   private volatile boolean isOpen = true;
@@ -193,6 +199,25 @@ public final class PostgresConnection implements AutoCloseable {
     return reader.receivedByteCount.get();
   }
 
+  /** Makes a later change of one of the reported parameters {@code names} close the session. */
+  public void freezeParameters(Set<String> names) {
+    frozenParameters = names;
+  }
+
+  public static QueryException createParameterChangeError(String name, String value) {
+    return new QueryException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        ("a function has set %s to \"%s\" for the rest of the session or transaction; use the SET"
+                + " clause of CREATE FUNCTION instead")
+            .formatted(name, value));
+  }
+
+  /** Returns a command after which {@link #getProcessId} is right also behind a proxy. */
+  public Command createProcessIdCommand() {
+    return Command.of("SELECT pg_catalog.pg_backend_pid()")
+        .withResultListener(result -> processId = Math.toIntExact(result.getFirstRow().getLong(0)));
+  }
+
   public int getProcessId() {
     return processId;
   }
@@ -230,7 +255,7 @@ public final class PostgresConnection implements AutoCloseable {
       Transport cancelTransport = Transport.open(options.endpoint());
       try (var _ = cancelTransport.socket()) {
         MessageWriter request = new MessageWriter(cancelTransport.output()).startUntypedMessage();
-        request.writeInt(CANCEL_REQUEST_CODE).writeInt(processId).writeInt(secretKey);
+        request.writeInt(CANCEL_REQUEST_CODE).writeInt(cancelProcessId).writeInt(secretKey);
         request.finishMessage();
         request.flush();
       }
@@ -414,12 +439,21 @@ public final class PostgresConnection implements AutoCloseable {
     return fields;
   }
 
-  /** Reads the next message, and records BackendKeyData and requested notices. */
+  /**
+   * Reads the next message, records BackendKeyData and requested notices, and checks
+   * ParameterStatus.
+   */
   private char readMessage() throws IOException {
     char type = reader.readMessage();
     if (type == 'K') {
-      processId = reader.readInt();
+      cancelProcessId = reader.readInt();
+      processId = cancelProcessId;
       secretKey = reader.readInt();
+    } else if (type == 'S' && !frozenParameters.isEmpty()) {
+      String name = reader.readString();
+      if (frozenParameters.contains(name)) {
+        throw createParameterChangeError(name, reader.readString());
+      }
     } else if (type == 'N' && collectedNotices != null) {
       collectedNotices.add(reader.readError());
     }

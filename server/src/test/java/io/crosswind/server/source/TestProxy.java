@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -24,10 +25,17 @@ final class TestProxy implements AutoCloseable {
   private final AtomicReference<String> heldText = new AtomicReference<>("");
   private final CompletableFuture<Boolean> closing = new CompletableFuture<>();
   private volatile boolean holdsDisconnections;
+  private volatile List<Integer> serverPorts;
 
   TestProxy(int serverPort, Duration responseDelay) throws IOException {
     this.responseDelay = responseDelay;
-    Thread.startVirtualThread(() -> acceptConnections(serverPort));
+    serverPorts = List.of(serverPort);
+    Thread.startVirtualThread(this::acceptConnections);
+  }
+
+  /** Forwards new connections to each of {@code ports} in turn. Open ones keep their server. */
+  void setServerPorts(Integer... ports) {
+    serverPorts = List.of(ports);
   }
 
   int getPort() {
@@ -59,10 +67,12 @@ final class TestProxy implements AutoCloseable {
     listener.close();
   }
 
-  private void acceptConnections(int serverPort) {
+  private void acceptConnections() {
     try {
-      while (true) {
+      for (int index = 0; ; index++) {
         Socket client = listener.accept();
+        List<Integer> ports = serverPorts;
+        int serverPort = ports.get(index % ports.size());
         Socket server = new Socket(InetAddress.getLoopbackAddress(), serverPort);
         Thread.startVirtualThread(() -> copyBytes(client, server, false));
         Thread.startVirtualThread(() -> copyBytes(server, client, true));

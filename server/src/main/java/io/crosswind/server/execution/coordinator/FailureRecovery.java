@@ -26,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  * execution cannot survive is thrown as a {@link QueryException}. Not thread-safe.
  */
 final class FailureRecovery {
+  /** Replaces a guard's own error, whose code and message mean nothing to a client. */
+  private static final QueryError FAILED_GUARD_ERROR =
+      QueryError.of(
+          SqlState.SERIALIZATION_FAILURE, "the plan's assumption failed; run the query again");
+
   private final PlannedQuery query;
   private final StageGraph graph;
   private final RunningPlan runningPlan;
@@ -105,9 +110,9 @@ final class FailureRecovery {
     if (error == null) {
       return Optional.empty();
     }
+    // The planner limits how often a guard can fail, so that needs no retry budget.
     if (runningPlan.hasLostPinnedStage()
-        || (hasFailedGuard && runningPlan.hasFixedShape())
-        || retryBudget.isExhausted()) {
+        || (hasFailedGuard ? runningPlan.hasFixedShape() : retryBudget.isExhausted())) {
       throw new QueryException(error);
     }
     SwitchKind kind = hasFailedGuard ? SwitchKind.PLAN : SwitchKind.RECOVERY;
@@ -242,7 +247,7 @@ final class FailureRecovery {
       if (!graph.isPlanIntact()) {
         query.planSpace().recordGuardFailure(guardId.get());
         hasFailedGuard = true;
-        unrecoveredError = error;
+        unrecoveredError = FAILED_GUARD_ERROR;
       }
       return;
     }

@@ -7,6 +7,7 @@ import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.config.SourceUrl;
 import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.ConnectionOptions;
 import io.crosswind.server.postgres.Endpoint;
 import io.crosswind.server.postgres.PostgresConnection;
@@ -16,16 +17,26 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Opens connections to one server with the settings that protect it and fix what SQL means. */
+/**
+ * Opens connections to one server with the settings that protect it and fix what SQL means. See
+ * journal/source-settings.md.
+ *
+ * @param loginListener receives the state of each new connection, and throws to reject it
+ */
 record Connector(
-    ServerConfig server, SecurityConfig security, Function<String, @Nullable String> environment) {
+    ServerConfig server,
+    SecurityConfig security,
+    Function<String, @Nullable String> environment,
+    Consumer<LoginState> loginListener) {
   /** How long the server tolerates silence before it ends the connection. */
   static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(15);
 
@@ -44,15 +55,10 @@ record Connector(
   private static final int MAX_PASSWORD_FILE_BYTE_COUNT = 1 << 16;
   private static final String SILENCE_MILLIS = Long.toString(SILENCE_TIMEOUT.toMillis());
 
+  /** How a session operates. {@link RoleSettings} has the parameters that affect answers. */
   private static final Map<String, String> SETTINGS =
       Map.ofEntries(
-          // Override whatever the role or the database sets, so that SQL means the same everywhere.
-          // RoleSettings has the parameters whose original values views need.
-          Map.entry("quote_all_identifiers", "off"),
-          Map.entry("TimeZone", "UTC"),
-          Map.entry("DateStyle", "ISO, MDY"),
-          Map.entry("IntervalStyle", "postgres"),
-          Map.entry("extra_float_digits", "1"),
+          Map.entry("exit_on_error", "off"),
           Map.entry("default_transaction_isolation", "read committed"),
           Map.entry("default_transaction_read_only", "on"),
           Map.entry("client_min_messages", "error"),
@@ -72,8 +78,25 @@ record Connector(
           Map.entry("lock_timeout", Long.toString(LOCK_TIMEOUT.toMillis())),
           Map.entry("statement_timeout", "5min"));
 
+  /** A login trigger may have changed the value, but not the one that a reset restores. */
+  private static final String STARTUP_VALUE_SQL =
+      "SELECT pg_catalog.set_config('plan_cache_mode', NULL, false)";
+
+  Connector(
+      ServerConfig server,
+      SecurityConfig security,
+      Function<String, @Nullable String> environment) {
+    this(server, security, environment, _ -> {});
+  }
+
+  Connector withLoginListener(Consumer<LoginState> listener) {
+    return new Connector(server, security, environment, listener);
+  }
+
   PostgresConnection openWorker(String applicationName) {
-    return openConnection(applicationName, "0");
+    PostgresConnection connection = openConnection(applicationName, "0", List.of());
+    connection.setReadTimeout(Duration.ZERO);
+    return connection;
   }
 
   /**
@@ -81,14 +104,34 @@ record Connector(
    * snapshots of many queries, so the role's {@code transaction_timeout} applies to workers only.
    */
   PostgresConnection openControl(String applicationName) {
-    PostgresConnection connection = openConnection(applicationName, SILENCE_MILLIS);
-    connection.setReadTimeout(ANSWER_TIMEOUT);
+    return openConnection(
+        applicationName,
+        SILENCE_MILLIS,
+        List.of(
+            Command.of(
+                "SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0'"),
+            Command.of(LOGIN_ROLE_SQL)));
+  }
+
+  /** Logs in, and prepares the connection in one round trip that ends with {@code lastCommands}. */
+  private PostgresConnection openConnection(
+      String applicationName, String idleTimeoutMillis, List<Command> lastCommands) {
+    Map<String, String> parameters = new HashMap<>(SETTINGS);
+    parameters.put("application_name", applicationName);
+    parameters.put("idle_session_timeout", idleTimeoutMillis);
+    PostgresConnection connection = logIn(parameters);
+    List<Command> commands = new ArrayList<>();
+    commands.add(Command.of(STARTUP_VALUE_SQL).withResultListener(Connector::checkStartupValue));
+    commands.add(RoleSettings.createLoginCommand(parameters));
+    commands.add(connection.createProcessIdCommand());
+    commands.add(
+        LoginState.createCommand()
+            .withResultListener(result -> loginListener.accept(LoginState.parseResult(result))));
+    commands.addAll(lastCommands);
     try {
-      connection.executePipeline(
-          List.of(
-              Command.of(
-                  "SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0'"),
-              Command.of(LOGIN_ROLE_SQL)));
+      connection.setReadTimeout(ANSWER_TIMEOUT);
+      connection.executePipeline(commands);
+      connection.freezeParameters(RoleSettings.FROZEN_PARAMETERS);
       return connection;
     } catch (QueryException failure) {
       connection.close();
@@ -96,10 +139,21 @@ record Connector(
     }
   }
 
-  private PostgresConnection openConnection(String applicationName, String idleTimeoutMillis) {
-    Map<String, String> parameters = new HashMap<>(SETTINGS);
-    parameters.put("application_name", applicationName);
-    parameters.put("idle_session_timeout", idleTimeoutMillis);
+  private static void checkStartupValue(CommandResult result) {
+    if (!result.getFirstRow().getString(0).equals(SETTINGS.get("plan_cache_mode"))) {
+      throw createPoolerError("it ignores start-up parameters");
+    }
+  }
+
+  private static QueryException createPoolerError(String symptom) {
+    return new QueryException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        ("the URL reaches a connection pooler such as PgBouncer (%s); use the host and port of"
+                + " PostgreSQL itself")
+            .formatted(symptom));
+  }
+
+  private PostgresConnection logIn(Map<String, String> parameters) {
     SourceUrl url = server.url();
     String rootCertificate = url.sslRootCert();
     if ("system".equals(rootCertificate) && chooseTlsMode() != Endpoint.TlsMode.VERIFY_FULL) {
@@ -115,28 +169,18 @@ record Connector(
             rootCertificate == null || rootCertificate.equals("system")
                 ? null
                 : Path.of(rootCertificate));
-    PostgresConnection connection;
     try {
-      connection =
-          PostgresConnection.open(
-              new ConnectionOptions(
-                  endpoint, url.database(), url.user(), readPassword(), parameters));
+      return PostgresConnection.open(
+          new ConnectionOptions(endpoint, url.database(), url.user(), readPassword(), parameters));
     } catch (QueryException failure) {
       if (failure.getError().message().contains("unsupported startup parameter")) {
-        throw RoleSettings.createPoolerError(failure.getError().message());
+        throw createPoolerError(failure.getError().message());
       }
       if (failure.getError().sqlState().equals(SqlState.UNDEFINED_OBJECT)) {
         throw new QueryException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "PostgreSQL 14 or later is required: " + failure.getMessage());
       }
-      throw failure;
-    }
-    try {
-      RoleSettings.fixSettings(connection);
-      return connection;
-    } catch (QueryException failure) {
-      connection.close();
       throw failure;
     }
   }

@@ -10,12 +10,15 @@ import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.ServerSession;
 import io.crosswind.server.source.SourceDriver;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Connects to PostgreSQL sources. */
 public final class PostgresDriver implements SourceDriver {
   private final Function<String, @Nullable String> environment;
+  private final Map<String, InstanceHistory> historyByAddress = new ConcurrentHashMap<>();
 
   /** {@code environment} returns the value of a {@code password_env} variable. */
   public PostgresDriver(Function<String, @Nullable String> environment) {
@@ -31,6 +34,8 @@ public final class PostgresDriver implements SourceDriver {
     return PostgresSession.open(
         server,
         new Connector(server, security, environment),
+        historyByAddress.computeIfAbsent(
+            server.url().formatAddress(), _ -> new InstanceHistory(System::nanoTime)),
         new Fence(server.name(), ownership),
         spoolFactory);
   }

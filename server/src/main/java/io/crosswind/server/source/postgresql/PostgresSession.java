@@ -94,6 +94,7 @@ final class PostgresSession implements ServerSession {
 
   private final ServerConfig server;
   private final Connector connector;
+  private final LoginVerifier loginVerifier;
   private final Fence fence;
   private final CancellationToken sessionToken;
   private final List<ControlConnection> controls;
@@ -111,20 +112,20 @@ final class PostgresSession implements ServerSession {
   private PostgresSession(
       ServerConfig server,
       Connector connector,
+      LoginVerifier loginVerifier,
       Fence fence,
       SpoolFactory spoolFactory,
       CancellationToken sessionToken) {
     this.spoolFactory = spoolFactory;
     this.server = server;
     this.connector = connector;
+    this.loginVerifier = loginVerifier;
     this.fence = fence;
     this.sessionToken = sessionToken;
     PostgresConnection first = connector.openControl(fence.getControlName());
     sessionToken.onCancel(first::close);
     fence.claimServer(first);
-    loginState =
-        LoginState.parseResult(
-            first.executePipeline(List.of(LoginState.createCommand())).getFirst());
+    loginState = loginVerifier.getState();
     monitorProcessId = first.getProcessId();
     monitorControl = new ControlConnection(first, sessionToken);
     boolean hasSpares = server.maxConnections() >= MIN_CONNECTIONS_WITH_SPARES;
@@ -152,10 +153,22 @@ final class PostgresSession implements ServerSession {
   }
 
   static PostgresSession open(
-      ServerConfig server, Connector connector, Fence fence, SpoolFactory spoolFactory) {
+      ServerConfig server,
+      Connector connector,
+      InstanceHistory history,
+      Fence fence,
+      SpoolFactory spoolFactory) {
     var sessionToken = new CancellationToken();
+    var verifier = new LoginVerifier(history, sessionToken);
     try {
-      var session = new PostgresSession(server, connector, fence, spoolFactory, sessionToken);
+      var session =
+          new PostgresSession(
+              server,
+              connector.withLoginListener(verifier::verifyLogin),
+              verifier,
+              fence,
+              spoolFactory,
+              sessionToken);
       Thread.startVirtualThread(session::maintainConnections);
       return session;
     } catch (RuntimeException failure) {
@@ -489,23 +502,9 @@ final class PostgresSession implements ServerSession {
         .join());
   }
 
-  /** Closes the session if a new connection would differ from the earlier ones. */
-  private Command createLoginCheck() {
-    return LoginState.createCommand()
-        .withResultListener(result -> {
-          if (!LoginState.parseResult(result).equals(loginState)) {
-            sessionToken.cancel(
-                SourceErrors.createTransientError(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "the role's settings have changed, or the server was promoted"));
-          }
-        });
-  }
-
   /**
-   * The heartbeat before proves that this gateway has not been fenced. The one after proves that
-   * the worker belongs to the same run of the server, whose snapshot identifiers repeat after a
-   * restart.
+   * The heartbeat before proves that this gateway has not been fenced. The one after rules out a
+   * crash recovery, which keeps the server instance but makes snapshot identifiers repeat.
    */
   private PostgresConnection openWorker() {
     double heartbeatSeconds = sessionToken.await(monitorControl.sendHeartbeat());
@@ -515,9 +514,7 @@ final class PostgresSession implements ServerSession {
     }
     try {
       CompletableFuture<Double> heartbeat = monitorControl.sendHeartbeat();
-      List<Command> commands = new ArrayList<>(StatementPipeline.createWarmUpCommands());
-      commands.add(commands.size() - 1, createLoginCheck());
-      connection.executePipeline(commands, sessionToken);
+      connection.executePipeline(StatementPipeline.createWarmUpCommands(), sessionToken);
       sessionToken.await(heartbeat);
       return connection;
     } catch (QueryException failure) {
@@ -531,7 +528,7 @@ final class PostgresSession implements ServerSession {
     while (!sessionToken.isCancelled()) {
       if (System.nanoTime() - loginCheckNanos > LOGIN_STATE_INTERVAL_NANOS) {
         loginCheckNanos = System.nanoTime();
-        var _ = controls.getFirst().submitCommand(createLoginCheck());
+        var _ = controls.getFirst().submitCommand(loginVerifier.createCheckCommand());
       }
       heldTransactions.updateLimits(workers.getAvailableSize());
       heldTransactions.sendKeepalives();

@@ -1,7 +1,9 @@
 package io.crosswind.server.source.postgresql;
 
+import com.google.common.collect.ImmutableMap;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.postgres.Command;
@@ -10,6 +12,9 @@ import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.source.SourceStatement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Switches a session between the settings that fix what our SQL means, and the source role's own,
@@ -21,24 +26,50 @@ import java.util.List;
  * name that an object on that path could take over from a built-in one.
  */
 final class RoleSettings {
-  /** A statement's text depends on the last two, so they stay fixed for views too. */
-  private static final String FIX_SQL =
-      """
-      SELECT pg_catalog.current_setting('plan_cache_mode'),
-        pg_catalog.set_config('search_path', 'pg_catalog', false),
-        pg_catalog.set_config('timezone_abbreviations', 'Default', false),
-        pg_catalog.set_config('lc_numeric', 'C', false),
-        pg_catalog.set_config('lc_time', 'C', false),
-        pg_catalog.set_config('transform_null_equals', 'off', false),
-        pg_catalog.set_config('standard_conforming_strings', 'on', false),
-        pg_catalog.set_config('array_nulls', 'on', false)\
-      """;
+  /** The reported parameters that no stage sets, so that any change is a function's. */
+  static final Set<String> FROZEN_PARAMETERS =
+      Set.of("client_encoding", "standard_conforming_strings", "default_transaction_read_only");
+
+  /** The parameters that can change an answer. See journal/source-settings.md. */
+  private static final Map<String, String> FIXED_SETTINGS =
+      ImmutableMap.<String, String>builder()
+          // Views get the role's values of these.
+          .put("search_path", "pg_catalog")
+          .put("timezone_abbreviations", "Default")
+          .put("lc_numeric", "C")
+          .put("lc_time", "C")
+          .put("transform_null_equals", "off")
+          .put("xmloption", "content")
+          .put("isn.weak", "off")
+          // A stage sets these for its transaction.
+          .put("TimeZone", "UTC")
+          .put("DateStyle", "ISO, MDY")
+          .put("IntervalStyle", "postgres")
+          .put("extra_float_digits", "1")
+          .put("bytea_output", "hex")
+          // These stay fixed for views too.
+          .put("client_encoding", "UTF8")
+          .put("standard_conforming_strings", "on")
+          .put("array_nulls", "on")
+          .put("quote_all_identifiers", "off")
+          .put("gin_fuzzy_search_limit", "0")
+          .buildOrThrow();
+
+  /**
+   * Undoes what a view's functions have set. The server reports a parameter only at the end of a
+   * pipeline, so the first two columns are the values that the statement has left.
+   */
+  private static final String RESTORE_SQL =
+      "SELECT pg_catalog.current_setting('client_encoding'),"
+          + " pg_catalog.current_setting('gin_fuzzy_search_limit'), "
+          + formatAssignments(FIXED_SETTINGS);
 
   /**
    * Resets the settings for this transaction, and lists the names of built-in objects that the path
    * makes ambiguous. Our SQL casts each argument to the declared type, so an object in a schema
    * after {@code pg_catalog} wins only against a polymorphic or variadic function. An extension's
-   * functions take its own types, which reach only functions that are printed with their schema.
+   * functions take its own types, which reach only functions that are printed with their schema. A
+   * mere reset of {@code isn.weak} would be lost when the statement loads that library.
    */
   private static final String RESET_SQL =
       """
@@ -46,7 +77,9 @@ final class RoleSettings {
         SELECT set_config('search_path', NULL, true), current_schemas(true) AS schemas,
           set_config('timezone_abbreviations', NULL, true) AS a,
           set_config('lc_numeric', NULL, true) AS n, set_config('lc_time', NULL, true) AS t,
-          set_config('transform_null_equals', NULL, true) AS e
+          set_config('transform_null_equals', NULL, true) AS e,
+          set_config('xmloption', NULL, true) AS x,
+          set_config('isn.weak', coalesce(nullif(set_config('isn.weak', NULL, true), ''), 'off'), true) AS w
       ), visible AS (
         SELECT oid AS id,
           array_position(schemas, nspname) < array_position(schemas, 'pg_catalog') AS is_first
@@ -86,19 +119,22 @@ final class RoleSettings {
 
   private RoleSettings() {}
 
-  /** Applies the fixed settings to a new connection. */
-  static void fixSettings(PostgresConnection connection) {
-    if (!connection.execute(FIX_SQL).getFirstRow().getString(0).equals("force_generic_plan")) {
-      throw createPoolerError("it ignores start-up parameters");
-    }
+  /**
+   * Returns the command that applies the fixed settings to a new connection. It also repeats {@code
+   * startupParameters}, which a login trigger can override.
+   */
+  static Command createLoginCommand(Map<String, String> startupParameters) {
+    return Command.of(
+        "SELECT %s, %s"
+            .formatted(formatAssignments(FIXED_SETTINGS), formatAssignments(startupParameters)));
   }
 
-  static QueryException createPoolerError(String symptom) {
-    return new QueryException(
-        SqlState.FEATURE_NOT_SUPPORTED,
-        ("the URL reaches a connection pooler such as PgBouncer (%s); use the host and port of"
-                + " PostgreSQL itself")
-            .formatted(symptom));
+  private static String formatAssignments(Map<String, String> settings) {
+    return settings.entrySet().stream()
+        .map(setting ->
+            "pg_catalog.set_config('%s', %s, false)"
+                .formatted(setting.getKey(), SqlText.quoteLiteral(setting.getValue())))
+        .collect(Collectors.joining(", "));
   }
 
   /** Returns {@code select}, between the commands that switch settings if it reads a view. */
@@ -118,8 +154,20 @@ final class RoleSettings {
             .withCaching()
             .withResultListener(result -> checkNames(statement.sql(), result)));
     commands.add(select);
-    commands.add(Command.of(FIX_SQL));
+    commands.add(
+        Command.of(RESTORE_SQL).withCaching().withResultListener(RoleSettings::checkFinalSettings));
     return commands;
+  }
+
+  private static void checkFinalSettings(CommandResult result) {
+    checkUnchanged("client_encoding", result.getFirstRow().getString(0));
+    checkUnchanged("gin_fuzzy_search_limit", result.getFirstRow().getString(1));
+  }
+
+  private static void checkUnchanged(String name, String value) {
+    if (!value.equals(FIXED_SETTINGS.get(name))) {
+      throw PostgresConnection.createParameterChangeError(name, value);
+    }
   }
 
   private static void checkParserSettings(CommandResult result) {
