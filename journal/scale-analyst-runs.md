@@ -1,6 +1,6 @@
 # Analyst workload on separate machines
 
-[The sizing page](../docs/sizing.md) has the figures. This entry has what limited each run, and what remains open. The bottlenecks that were
+[The benchmarks page](../docs/benchmarks.md#separate-machines) has the figures. This entry has what limited each run, and what remains open. The bottlenecks that were
 removed first are in [scale-fan-out.md](scale-fan-out.md).
 
 ## Method

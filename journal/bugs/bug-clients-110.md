@@ -9,7 +9,7 @@
 **Fix.** Those casts are accepted, and the write checks their results as in [clients-103](bug-clients-103.md).
 That check had also missed casts of a temporary table's text column, which it took for the table's own conversion.
 
-**Open.** As [documented](../docs/sources.md#tables), the refusal remains for other casts, which include those of several `VALUES` rows beside a subquery.
+**Open.** As [documented](../../docs/sources.md#tables), the refusal remains for other casts, which include those of several `VALUES` rows beside a subquery.
 
 **Test.** `TemporaryTableTypesTest.insertSelectChecksItsAssignmentCasts`, which failed without the fix. `insertSelectAssignsToADomainOverAnArrayWithALength` passes since [clients-130](bug-clients-130.md).
 

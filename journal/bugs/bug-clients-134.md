@@ -9,7 +9,7 @@
 **Fix.** `InsertTargets` reduces each assignment to its value. The write repeats the column list, so PostgreSQL assigns the values, and the write checks the domains of the containers.
 
 **Open.** A subscript that is not a literal fails with 0A000, because the write has neither the query's parameters nor its clock.
-So does a computed value for an element or field whose domain has a constraint that [a cast cannot check](../docs/sources.md#tables).
+So does a computed value for an element or field whose domain has a constraint that [a cast cannot check](../../docs/sources.md#tables).
 
 **Test.** `ArrayAssignmentTest.insertAssignsAnElementOrFieldOfItsTargetColumn` and `insertChecksAssignedElementsOfAConstrainedDomain`, which fail without the fix. `insertAssignsAnElementAtAComputedSubscript` is expected to fail.
 
