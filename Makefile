@@ -2,12 +2,7 @@ VERSION := $(shell sed -n 's|^  <version>\(.*\)</version>|\1|p' pom.xml)
 DIST_NAME := crosswind-$(VERSION)
 DIST_DIRECTORY := dist/$(DIST_NAME)
 
-# One test JVM, with its servers, for every 4 cores and 10 GiB of memory; from 1 to 6.
-TEST_FORK_COUNT ?= $(shell awk -v cores=$$(nproc) \
-  '/^MemTotal/ { count = int(cores / 4); by_memory = int($$2 / 10485760); if (by_memory < count) count = by_memory; \
-    print (count < 1 ? 1 : count > 6 ? 6 : count) }' /proc/meminfo)
-
-.PHONY: build demo test format dist setup clean
+.PHONY: build demo test test-build format dist setup clean
 
 build: setup
 	scripts/mvn --quiet --threads 2 package -Dmaven.test.skip
@@ -15,11 +10,15 @@ build: setup
 demo: build
 	bin/crosswind-testbed demo
 
+test: test-build
+	scripts/run-tests
+
 # Maven does not recompile when only the profile changes, and the linters run in the compiler.
-test:
+# Running one test also downloads Surefire's dependencies, which concurrent Mavens cannot do safely.
+test-build:
 	scripts/setup --tests
 	rm -rf */target/maven-status
-	scripts/mvn spotless:check -Plint verify -DforkCount=$(TEST_FORK_COUNT)
+	scripts/mvn --threads 2 -Plint spotless:check package -Dtest=ArchitectureTest
 
 format: setup
 	scripts/mvn --quiet spotless:apply
