@@ -2,7 +2,7 @@ VERSION := $(shell sed -n 's|^  <version>\(.*\)</version>|\1|p' pom.xml)
 DIST_NAME := crosswind-$(VERSION)
 DIST_DIRECTORY := dist/$(DIST_NAME)
 
-.PHONY: build demo test test-build format dist setup clean
+.PHONY: build demo test test-quick test-intermittent test-build format dist setup clean
 
 build: setup
 	scripts/mvn --quiet --threads 2 package -Dmaven.test.skip
@@ -12,6 +12,12 @@ demo: build
 
 test: test-build
 	scripts/run-tests
+
+test-quick: setup
+	scripts/run-quick-tests
+
+test-intermittent: test-build
+	scripts/run-intermittent-tests
 
 # Maven does not recompile when only the profile changes, and the linters run in the compiler.
 # Running one test also downloads Surefire's dependencies, which concurrent Mavens cannot do safely.

@@ -9,9 +9,11 @@ import io.crosswind.planner.simulation.SimulatedWorkload.Adaptivity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Compares static and adaptive planning with an oracle, on the same trace. */
+@Tag("slow")
 class OracleSimulationTest {
   private static final double MIN_BASE_SECONDS = 0.25;
 

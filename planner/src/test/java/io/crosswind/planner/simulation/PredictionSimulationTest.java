@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosswind.planner.simulation.SimulatedQuery.Outcome;
 import io.crosswind.planner.simulation.SimulatedWorkload.Adaptivity;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Compares estimates with simulated times. Each source has a replica. */
+@Tag("slow")
 class PredictionSimulationTest {
   private static final double TEST_SECONDS = 600;
 

@@ -19,11 +19,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node n0 becomes the gateway again, with a cached schema that is older than that of n1. */
+@Tag("slow")
 class ReturningGatewayTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 

@@ -14,10 +14,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A link that a transfer fills, so that the control connection is in TCP's backoff. */
+@Tag("slow")
 class CongestedLinkTest {
   private volatile boolean isCongested;
 

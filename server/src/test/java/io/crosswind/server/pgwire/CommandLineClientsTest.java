@@ -12,11 +12,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs psql and the Python drivers, which scripts/setup installs, against secured nodes. */
+@Tag("slow")
 class CommandLineClientsTest {
 
   private final TestCluster cluster = TestCluster.getSecured();

@@ -14,9 +14,11 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.Base64;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What belongs to an account, and what is audited of it. */
+@Tag("slow")
 class AccountTest {
   private final TestCluster cluster = TestCluster.getSecured();
 

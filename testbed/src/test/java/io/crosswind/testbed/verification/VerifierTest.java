@@ -12,10 +12,12 @@ import io.crosswind.testbed.workload.Query;
 import io.crosswind.testbed.workload.Workload;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs real nodes against real sources, and every template through JDBC, psql and HTTP. */
+@Tag("slow")
 class VerifierTest {
   private static final List<ClientKind> ALL_CLIENTS = List.of(ClientKind.values());
   private static final Duration TIMEOUT = Duration.ofMinutes(2);

@@ -29,10 +29,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One voter whose state is the number of commands, with snapshots that the test can disturb. */
+@Tag("slow")
 class RaftVoterTest {
   private static final int SNAPSHOT_INTERVAL_ENTRY_COUNT = 10_000;
 
