@@ -17,6 +17,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Surefire skips these tags. See scripts/run-intermittent-tests. -->
+    <excludedGroups>intermittent</excludedGroups>
     <jackson.version>2.23.0</jackson.version>
     <picocli.version>4.7.7</picocli.version>
     <pgjdbc.version>42.7.15</pgjdbc.version>
