@@ -242,8 +242,13 @@ public final class Node implements AutoCloseable {
   /** Refuses new queries, lets running work finish for a bounded time, and stops every part. */
   @Override
   public void close() {
+    close(DRAIN_TIMEOUT);
+  }
+
+  @VisibleForTesting
+  void close(Duration drainTimeout) {
     cluster.beginDrain();
-    long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+    long deadlineNanos = System.nanoTime() + drainTimeout.toNanos();
     Uninterruptibles.sleepUninterruptibly(MIN_DRAIN_TIME);
     while (!(coordinator.isIdle() && worker.isIdle() && clients.isIdle())
         && System.nanoTime() - deadlineNanos < 0) {

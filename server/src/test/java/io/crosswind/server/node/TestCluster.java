@@ -19,6 +19,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ public final class TestCluster implements AutoCloseable {
   /** Needs SASLprep, UTF-8 and care with the separator of HTTP Basic authentication. */
   public static final String PASSWORD = "pä:ss\u00A0word";
 
+  private static final Duration SHORT_DRAIN_TIMEOUT = Duration.ofSeconds(3);
   private static final String CUSTOMERS =
       """
       CREATE TYPE tier AS ENUM ('gold', 'silver');
@@ -196,6 +198,11 @@ public final class TestCluster implements AutoCloseable {
     runningNodes.remove(nodeIndex).close();
   }
 
+  /** Like {@link #stopNode}, for a node whose queries are blocked and would outlast any drain. */
+  void stopBusyNode(int nodeIndex) {
+    runningNodes.remove(nodeIndex).close(SHORT_DRAIN_TIMEOUT);
+  }
+
   @Override
   public void close() {
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
@@ -334,7 +341,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   private void stopCluster() {
-    runningNodes.values().forEach(Node::close);
+    runningNodes.values().forEach(node -> node.close(SHORT_DRAIN_TIMEOUT));
     source.close();
     try {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);

@@ -91,7 +91,7 @@ class ViewRecoveryTest {
         TestPostgres.waitUntil(
             () -> !describeOutcome(cluster, "EXPLAIN TABLE report").contains("gated"));
       }
-      cluster.stopNode(2);
+      cluster.stopBusyNode(2);
       gate.executeScript("SELECT pg_advisory_unlock(42)");
 
       assertThat(survivor.getPath(survivor.waitForQuery(submission) + "/results").body())
@@ -173,7 +173,7 @@ class ViewRecoveryTest {
       }
       TestPostgres.waitUntil(
           () -> describeOutcome(cluster, "EXPLAIN TABLE doubled").contains("replacement"));
-      cluster.stopNode(2);
+      cluster.stopBusyNode(2);
       gate.executeScript("SELECT pg_advisory_unlock(42)");
 
       for (var submission : submissions.entrySet()) {
@@ -216,7 +216,7 @@ class ViewRecoveryTest {
         cluster.updateConfig(nodeIndex, text -> addRelations(text, migratedTable, ""));
       }
       TestPostgres.waitUntil(() -> describeOutcome(cluster, "TABLE fees").equals("[300]"));
-      cluster.stopNode(2);
+      cluster.stopBusyNode(2);
       gate.executeScript("SELECT pg_advisory_unlock(42)");
 
       assertThat(survivor.getPath(survivor.waitForQuery(submission) + "/results").body())
@@ -516,7 +516,7 @@ class ViewRecoveryTest {
               "application/json");
       Thread.sleep(Duration.between(Instant.now(), midnight));
 
-      cluster.stopNode(2);
+      cluster.stopBusyNode(2);
       gate.executeScript("SELECT pg_advisory_unlock(42)");
 
       assertThat(survivor.getPath(survivor.waitForQuery(submission) + "/results").body())

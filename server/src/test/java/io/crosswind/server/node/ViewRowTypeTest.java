@@ -188,7 +188,7 @@ class ViewRowTypeTest {
       submissions.put("[[\"old\",\"100\"]]", coordinator.postSql(EXPANSION_SQL));
 
       statement.execute(SWAP_SQL);
-      nodes.stopNode(2);
+      nodes.stopBusyNode(2);
       takeoverGate.executeScript("SELECT pg_advisory_unlock(42)");
 
       for (var submission : submissions.entrySet()) {
