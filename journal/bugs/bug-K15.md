@@ -11,15 +11,17 @@ missed a copy, still admitted a removed user.
 
 - Each read of a result checks the grants that the query used. Results of 0.2.0 record none, so their SQL is analyzed again under its saved
   search path.
-- An invalid file limits the previous accounts to what its readable entries allow. Refusing everybody was rejected: the manual promises that
+- An invalid file limits the previous accounts to what its readable entries allow. Refusing everybody then was rejected: the manual promises that
   a typing error is no outage.
 - Each node stores the digests of the files that it has loaded. A peer that still has one of the replaced files gets the current accounts,
   with digests for verifiers, and applies them as limits. A revision number would miss edits by hand, and a timestamp would make a restored
   copy the newest.
 
-**Limits.** No node can apply a revocation that none has read: the file is unreadable, or has no readable entry, on all of them. A node whose
-version no connected peer ever loaded is not recognized as outdated. A restarted node applies its peers' revocations within 250 ms and a
-round trip of connecting, not before.
+- A file without a readable entry may have removed anyone, so the node refuses everyone with 57P03 and reports itself unhealthy.
+- If two files differ and neither is known to replace the other, both nodes apply the intersection.
+- After a start, logins wait until a call to each live peer has ended. A peer that is silent for the first 3 s counts as down.
+
+**Limits.** A node cannot apply a revocation that neither it nor a reachable peer has read.
 
 **Test.** `AccountTest.refusesAStoredResultAfterItsGrantIsRevoked`, `UpgradeTest.refusesAResultOfEarlierReleaseAfterItsGrantIsRevoked`,
 `UsersFileTest.appliesOnlyTheRevocationsOfAnInvalidFile` and `OutdatedUsersFileTest`.

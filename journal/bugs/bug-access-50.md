@@ -17,4 +17,4 @@
 
 **Cost.** Views with the forms in docs/configuration.md worked in 0.2.0, and must be edited. One more parse for each installation of a configured view, and one for each output alias in `GROUP BY`.
 
-**Open**, with expected failures in that test. An unqualified name follows a column that one table of a `FROM` clause loses and another gains. `GROUP BY` a renamed primary key binds to an output alias of that name. Refusing these would refuse every unqualified column of a join, and every `GROUP BY` an alias.
+**Granted views.** An unqualified name also follows a column that one table of a `FROM` clause loses and another gains, and `GROUP BY` a renamed primary key binds to an output alias of that name. An ungranted view then still returns PostgreSQL's answer for its text, and its readers may read its tables. A granted view decides access, so `GrantedViewCheck` refuses both forms in it and in every view that it reads, along with the other ways to leave a column's table open: an aliased join, `USING` after an `ON` join, and a nested `*` over several tables. Columns that `USING` merges stay legal, because both inputs must have them. Applying these rules to all configured views would refuse most ordinary joins for no gain.

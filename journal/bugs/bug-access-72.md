@@ -12,4 +12,6 @@
 
 **Cost.** Views with these forms worked in 0.2.0, and must list their columns, also where `*` reads a view, whose columns a reload can change. `UNION ALL` of two `*` is unavailable while only one table has renamed a column.
 
-**Open**, with expected failures in that class. A whole row as a value, as in `count(DISTINCT o.*)`, has the table's current columns. A `*` of one column follows a column that replaces it. Refusing these would refuse `to_json(o.*)` and `id IN (TABLE allowed)`.
+**Granted views** also may not use `*` in a subquery expression other than `EXISTS`, and a `*` of one column in a set operation must match by name. Otherwise it follows a column that replaces it.
+
+**Limit.** A whole row as a value, as in `count(DISTINCT o.*)`, has the table's current columns, as it has in a view of PostgreSQL.

@@ -1,18 +1,31 @@
-# operations-5: a half-copied configuration file was applied
+# operations-5: a half-copied configuration or users file was applied
 
 **Found by** an independent test of the operator's tools.
 
-**Symptom.** While a copy stalled, a table lost a partition and a granted view lost its filter. A lost `limits` section would also
-have reset the retention time.
+**Symptom.** While a copy stalled, a table lost a partition and a granted view lost its filter. A users file that was cut inside the
+unquoted grant `invoices_open` granted `invoices`.
 
-**Cause.** Most prefixes of the file are valid, and a file counted as complete after one second without a change.
+**Cause.** Most prefixes of a YAML file are valid, and a file counted as complete after one second without a change.
 
-**Fix.** `init` encloses the file in `# BEGIN crosswind` and `# END crosswind`. A file with only the first is refused, also at
-start-up and by `check`. They are comments, so 0.2.0 accepts them. Requiring them would have stopped reloads of every existing
-file, so a file without them is refused only if it lacks the last entry of the applied file, or part of its last value. It is
-also refused if its last line is new, and ends without a line break, bracket or quote. No more is possible without the markers: a
-new entry that is cut at a line break, or a file that is cut before a start, equals a complete file byte for byte.
+**Fix.** `ConfigFile` reads both files, and `init` and the commands for users enclose them in `# BEGIN crosswind` and `# END crosswind`.
 
-**Test.** `ConfigReloaderTest` tries every prefix of a file, with and without markers.
+| File | At a start, in `check` and in commands | At a reload |
+|---|---|---|
+| Both markers enclose every value | Accepted | Accepted |
+| Only the first marker | Refused | Refused |
+| Otherwise, ending in an unquoted value without a line break | Refused | Refused |
+| Otherwise | Accepted; a start and `check` warn | Refused |
 
-**Cost.** Removing the last entry of a running node's file needs the markers, and a new last line needs its line break.
+A refused users file still revokes, like any invalid one. A reload needs the first marker too, although the last proves completeness,
+because only the first lets a later start recognize a cut.
+
+| Rejected | Why |
+|---|---|
+| Compare the end of an unmarked file with the applied one, as 0.3.0 did | A new entry that is cut at a line break equals a complete file. |
+| For users, only require a final line break | A cut at a line break also grants more: it can drop `admin: false` after a merge key, or the list `removed`. |
+| Require the markers at a start | No installation without them would start after the upgrade. An unmarked file that is cut at a line break before a start therefore stays undetectable. |
+
+**Other files.** A cut password file gives a wrong password, and the login fails. A cut PEM file is unparsable or has fewer
+certificates, so it trusts less. The node writes its own state files through a rename.
+
+**Test.** `ConfigReloaderTest` and `UsersFileTest` try every prefix of a file, with and without markers.

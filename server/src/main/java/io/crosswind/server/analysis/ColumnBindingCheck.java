@@ -7,6 +7,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
+import io.crosswind.server.query.BarrierSql;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -35,15 +36,15 @@ public final class ColumnBindingCheck {
   // The values of RTEKind.
   private static final int RELATION = 0;
   private static final int SUBQUERY = 1;
-  private static final int JOIN = 2;
+  static final int JOIN = 2;
   private static final int FUNCTION = 3;
   private static final int COMMON_TABLE = 6;
   private static final int GROUP = 9;
 
-  private static final int EXISTS_SUBLINK = 0;
+  static final int EXISTS_SUBLINK = 0;
   private static final int SETOP_UNION = 1;
   private static final long FIRST_USER_OID = 16_384;
-  private static final String INVALID_OBJECT_DEFINITION = "42P17";
+  static final String INVALID_OBJECT_DEFINITION = "42P17";
   private static final Set<String> CLAUSE_TERMINATORS =
       Set.of(
           "having",
@@ -65,6 +66,10 @@ public final class ColumnBindingCheck {
       Pattern.compile("\n:\\w+\\s[^:]|(?<=\")\n\"[^\\s)]");
 
   private final String sql;
+
+  /** Whether a grant names the view, or a view that reads it. */
+  private final boolean isGranted;
+
   private final Predicate<String> isValidSql;
   private final List<SqlToken> tokens;
   private final Map<Integer, Integer> tokenIndexesByByteOffset = new HashMap<>();
@@ -76,7 +81,7 @@ public final class ColumnBindingCheck {
    * @param visibleEntryCount how many of its first range table entries the node can reference
    * @param sublink the innermost sublink of {@code query} that contains the node
    */
-  private record QueryLevel(
+  record QueryLevel(
       TreeNode query,
       int visibleEntryCount,
       @Nullable TreeNode sublink,
@@ -98,7 +103,8 @@ public final class ColumnBindingCheck {
 
   private record RowColumn(String name, boolean isFromMutableWildcard) {}
 
-  private ColumnBindingCheck(String sql, Predicate<String> isValidSql) {
+  private ColumnBindingCheck(String sql, boolean isGranted, Predicate<String> isValidSql) {
+    this.isGranted = isGranted;
     this.sql = sql;
     this.isValidSql = isValidSql;
     String terminatedSql = sql + "\n;";
@@ -115,10 +121,15 @@ public final class ColumnBindingCheck {
    * Throws 42703 or 42P17 with the change that {@code sql} needs.
    *
    * @param nodeText the output of {@code debug_print_parse} for {@code sql}
+   * @param isGrantedInput whether a granted view reads this one
    * @param isValidSql tests whether PostgreSQL accepts a variant of {@code sql}
    */
-  public static void checkQuery(String sql, String nodeText, Predicate<String> isValidSql) {
-    var check = new ColumnBindingCheck(sql, isValidSql);
+  public static void checkQuery(
+      String sql, String nodeText, boolean isGrantedInput, Predicate<String> isValidSql) {
+    var check =
+        new ColumnBindingCheck(sql, isGrantedInput || BarrierSql.isBarrier(sql), isValidSql);
+    // A barrier encloses the view's own query in one level.
+    var grantedCheck = new GrantedViewCheck(check, isGrantedInput ? -1 : 1);
     List<ScopedNode> nodes = listNodes(readDebugTree(nodeText));
     nodes.stream()
         .filter(scoped -> scoped.node().hasTag("VAR"))
@@ -137,6 +148,9 @@ public final class ColumnBindingCheck {
           check.checkGroupAliases(scoped.level());
         }
         default -> {}
+      }
+      if (check.isGranted) {
+        grantedCheck.checkNode(node, scoped.level());
       }
     }
   }
@@ -414,9 +428,9 @@ public final class ColumnBindingCheck {
    * PostgreSQL matches the columns of {@code rows} by position. Throws 42P17 unless each column of
    * a wildcard also matches by name, which a reordered table does not.
    */
-  private static void checkColumnAlignment(List<List<RowColumn>> rows) {
+  private void checkColumnAlignment(List<List<RowColumn>> rows) {
     int columnCount = rows.getFirst().size();
-    if (columnCount == 1) {
+    if (columnCount == 1 && !isGranted) {
       return;
     }
     for (int index = 0; index < columnCount; index++) {
@@ -485,7 +499,7 @@ public final class ColumnBindingCheck {
 
   /**
    * GROUP BY prefers an input column to an output alias. That is harmless if the query is invalid
-   * unless it groups by the alias's expression.
+   * unless it groups by the alias's expression, and the alias is not a renamed primary key.
    */
   private void checkGroupAliases(QueryLevel level) {
     for (TreeNode target : level.query().getNodes("targetList")) {
@@ -504,6 +518,11 @@ public final class ColumnBindingCheck {
             .filter(index -> !variableTokenIndexes.contains(index))
             .map(tokens::get)
             .forEachOrdered(token -> variant.replace(token.start(), token.end(), "(NULL::int)"));
+        if (isGranted && !sql.contentEquals(variant)) {
+          throw GrantedViewCheck.createError(
+              "\"%s\" in GROUP BY could also be a table's column".formatted(name),
+              "reference that output column by its position");
+        }
         if (!sql.contentEquals(variant) && isValidSql.test(variant.toString())) {
           throw new QueryException(
               SqlState.UNDEFINED_COLUMN,
@@ -624,7 +643,7 @@ public final class ColumnBindingCheck {
   }
 
   /** Returns whether DDL can change the column names of {@code entry}; false for a join. */
-  private boolean hasMutableColumns(TreeNode entry, QueryLevel level) {
+  boolean hasMutableColumns(TreeNode entry, QueryLevel level) {
     return switch (entry.getInt("rtekind")) {
       case RELATION -> entry.getOid("relid") >= FIRST_USER_OID;
       case SUBQUERY -> hasMutableOutput(entry.getNode("subquery"), level);
@@ -648,7 +667,7 @@ public final class ColumnBindingCheck {
   }
 
   /** Returns the index of the first target from a wildcard over mutable columns, or -1. */
-  private int findMutableWildcard(QueryLevel level) {
+  int findMutableWildcard(QueryLevel level) {
     if (level.query().hasField("setOperations")) {
       return findMutableWildcard(new QueryLevel(level.getEntry(1).getNode("subquery"), level));
     }
@@ -666,7 +685,7 @@ public final class ColumnBindingCheck {
     return -1;
   }
 
-  private boolean isFromMutableWildcard(TreeNode value, QueryLevel level) {
+  boolean isFromMutableWildcard(TreeNode value, QueryLevel level) {
     if (value.hasTag("FIELDSELECT")) {
       return hasMutableRowType(value.getNode("arg")) && hasFieldWildcard();
     }
@@ -675,6 +694,12 @@ public final class ColumnBindingCheck {
     }
     QueryLevel owner = level.getAncestor(value.getInt("varlevelsup"));
     return hasMutableColumns(owner.getEntry(value.getInt("varno")), owner);
+  }
+
+  /** Returns whether {@code variable} is written as one identifier. */
+  boolean isUnqualifiedName(TreeNode variable) {
+    int index = findTokenIndex(variable);
+    return index >= 0 && tokens.get(index).isIdentifier() && !matchesAny(index + 1, ".");
   }
 
   private boolean isWildcardVariable(TreeNode value) {
@@ -689,7 +714,7 @@ public final class ColumnBindingCheck {
   /**
    * Returns a target's expression, which PostgreSQL 18 moves to the range table if it is grouped.
    */
-  private static TreeNode getTargetValue(QueryLevel level, int targetIndex) {
+  static TreeNode getTargetValue(QueryLevel level, int targetIndex) {
     TreeNode value = level.query().getNodes("targetList").get(targetIndex).getNode("expr");
     if (value.hasTag("VAR") && value.getInt("varlevelsup") == 0) {
       TreeNode entry = level.getEntry(value.getInt("varno"));
@@ -712,7 +737,7 @@ public final class ColumnBindingCheck {
   }
 
   /** Returns the empty string unless {@code value} is a column. */
-  private static String getColumnName(TreeNode value, QueryLevel level) {
+  static String getColumnName(TreeNode value, QueryLevel level) {
     if (!value.hasTag("VAR") || value.getInt("varattno") <= 0) {
       return "";
     }

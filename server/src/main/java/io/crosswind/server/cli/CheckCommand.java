@@ -1,6 +1,7 @@
 package io.crosswind.server.cli;
 
 import io.crosswind.server.catalog.CheckReport;
+import io.crosswind.server.config.ConfigFile;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,7 @@ final class CheckCommand implements Callable<Integer> {
     ((ch.qos.logback.classic.Logger) LoggerFactory.getLogger("io.crosswind"))
         .setLevel(ch.qos.logback.classic.Level.ERROR);
     CheckReport report = ClusterChecker.checkCluster(configOption.loadConfig());
+    ConfigFile.readFile(configOption.file).findMarkerProblem().ifPresent(report::addWarning);
     System.out.print(report.formatReport());
     System.out.printf("%s: %s%n", configOption.file, report.isValid() ? "valid" : "has errors");
     return report.isValid() ? ExitCode.OK : ExitCode.SOFTWARE;

@@ -11,9 +11,11 @@ import io.crosswind.server.catalog.SourceChecker;
 import io.crosswind.server.config.CertificateAuthority;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigException;
+import io.crosswind.server.config.ConfigFile;
 import io.crosswind.server.config.NodeCertificate;
 import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.security.Grant;
 import io.crosswind.server.security.UsersFile;
 import io.crosswind.server.session.SchemaChecker;
 import io.crosswind.server.source.postgresql.PostgresDriver;
@@ -26,6 +28,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.util.Set;
 
 /** Finds what would stop a node on this machine, or one of its tables or views. */
 final class ClusterChecker {
@@ -35,7 +38,8 @@ final class ClusterChecker {
 
   static CheckReport checkCluster(ClusterConfig config) throws IOException {
     var report = new CheckReport();
-    checkSecurityFiles(config.security(), report);
+    checkAuthorityFile(config.security(), report);
+    Set<Grant> grants = readGrants(config.security(), report);
     config.nodes().forEach(node -> checkNodeCertificate(config.security(), node.id(), report));
     checkNativeLibrary(report);
     Catalog catalog =
@@ -51,7 +55,7 @@ final class ClusterChecker {
             MAX_TEMP_BYTES,
             config.postgres().timeZone());
     try (LocalDatabase database = LocalDatabase.start(options)) {
-      SchemaChecker.checkSchema(database, catalog, config).forEach(report::addError);
+      SchemaChecker.checkSchema(database, catalog, config, grants).forEach(report::addError);
       compareVersions(catalog, database.getCatalog(), report);
     } catch (QueryException | IllegalStateException | UncheckedIOException failure) {
       report.addError(String.valueOf(failure.getMessage()));
@@ -106,7 +110,7 @@ final class ClusterChecker {
         });
   }
 
-  private static void checkSecurityFiles(SecurityConfig security, CheckReport report) {
+  private static void checkAuthorityFile(SecurityConfig security, CheckReport report) {
     Path certificates = security.certificateDirectory();
     if (certificates != null && !Files.isReadable(certificates.resolve("ca.crt"))) {
       report.addError(
@@ -122,12 +126,18 @@ final class ClusterChecker {
         report.addError("%s is not a PEM certificate: %s".formatted(file, failure.getMessage()));
       }
     }
-    if (security.usersFile() != null) {
+  }
+
+  private static Set<Grant> readGrants(SecurityConfig security, CheckReport report) {
+    Path file = security.usersFile();
+    if (file != null) {
       try {
-        UsersFile.checkFile(security.usersFile());
+        ConfigFile.readFile(file).findMarkerProblem().ifPresent(report::addWarning);
+        return UsersFile.readAllGrants(file);
       } catch (ConfigException failure) {
         report.addError(String.valueOf(failure.getMessage()));
       }
     }
+    return Set.of();
   }
 }

@@ -1,130 +1,99 @@
 package io.crosswind.server.config;
 
+import com.google.common.collect.Streams;
+import java.io.Reader;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.SequencedMap;
-import java.util.stream.Stream;
-import org.yaml.snakeyaml.DumperOptions.FlowStyle;
-import org.yaml.snakeyaml.DumperOptions.ScalarStyle;
-import org.yaml.snakeyaml.nodes.CollectionNode;
-import org.yaml.snakeyaml.nodes.MappingNode;
-import org.yaml.snakeyaml.nodes.Node;
-import org.yaml.snakeyaml.nodes.ScalarNode;
-import org.yaml.snakeyaml.nodes.SequenceNode;
+import java.util.Optional;
+import java.util.Set;
+import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.events.AliasEvent;
+import org.yaml.snakeyaml.events.Event;
+import org.yaml.snakeyaml.events.ScalarEvent;
 
 /**
- * One reading of the configuration file. Most prefixes of a YAML file are valid, so a copy that has
- * stalled or was cut off would otherwise drop partitions, limits or a view's filter.
+ * One reading of the configuration file or the users file. Most prefixes of a YAML file are valid,
+ * so only marker comments around the contents prove that a copy is complete.
+ *
+ * @param hasMarkers whether the markers enclose every value
  */
-public record ConfigFile(Path path, String text, YamlValue root) {
+public record ConfigFile(Path path, YamlValue root, boolean hasMarkers) {
   private static final String BEGIN_MARKER = "# BEGIN crosswind";
   private static final String END_MARKER = "# END crosswind";
-  private static final List<String> IDENTITY_KEYS = List.of("id", "name", "source");
+  private static final Set<String> MARKERS = Set.of(BEGIN_MARKER, END_MARKER);
+  private static final Set<String> IGNORED_LINES = Set.of("", "---", "...");
+  private static final String REMEDY =
+      "once it is complete, make \"%s\" its first line and \"%s\" its last"
+          .formatted(BEGIN_MARKER, END_MARKER);
 
   /** Encloses {@code yaml}, which ends with a line break, in the markers. */
   public static String addMarkers(String yaml) {
     return BEGIN_MARKER + "\n" + yaml + END_MARKER + "\n";
   }
 
-  /** Throws {@link ConfigException} if the file has the begin marker and lacks the end marker. */
-  static ConfigFile readFile(Path path) {
-    String text = YamlValue.readText(path);
-    List<String> lines = text.lines().map(String::strip).toList();
-    if (lines.contains(BEGIN_MARKER) && !lines.contains(END_MARKER)) {
-      throw new ConfigException(
-          "%s:%d: the file is incomplete: it has the line \"%s\" but not the line \"%s\""
-              .formatted(path, lines.size(), BEGIN_MARKER, END_MARKER));
-    }
-    return new ConfigFile(path, text, YamlValue.parseText(path, text));
+  /** See {@link #parseText}. */
+  public static ConfigFile readFile(Path path) {
+    return parseText(path, YamlValue.readText(path));
   }
 
   /**
-   * Throws {@link ConfigException} if this file does not end with the end marker, and lacks
-   * something with which {@code applied} ends, or ends within a new line.
+   * Throws {@link ConfigException} if {@code text} has the begin marker and no end marker, or if it
+   * ends inside an unquoted value.
    */
-  void checkEnding(ConfigFile applied) {
-    if (text.stripTrailing().endsWith(END_MARKER)) {
-      return;
-    }
-    String lastLine = text.substring(text.lastIndexOf('\n') + 1);
-    if (!lastLine.isEmpty()
-        && !applied.text.endsWith("\n" + lastLine)
-        && !endsWithDelimiter(root.getNode())) {
+  public static ConfigFile parseText(Path path, String text) {
+    List<String> lines =
+        text.lines()
+            .map(String::strip)
+            .filter(line ->
+                line.startsWith("#") ? MARKERS.contains(line) : !IGNORED_LINES.contains(line))
+            .toList();
+    if (lines.contains(BEGIN_MARKER) && !lines.contains(END_MARKER)) {
       throw new ConfigException(
-          "%s: the file may be incomplete, because its last line is new and has no line break; if that is intended, add one"
-              .formatted(path));
+          "%s:%d: the file is incomplete: it has the line \"%s\" but not the line \"%s\""
+              .formatted(path, text.lines().count(), BEGIN_MARKER, END_MARKER));
     }
-    if (mayBeTruncated(root.getNode(), applied.root.getNode())) {
+    YamlValue root = YamlValue.parseText(path, text);
+    boolean hasMarkers =
+        !lines.isEmpty()
+            && lines.getFirst().equals(BEGIN_MARKER)
+            && lines.getLast().equals(END_MARKER);
+    if (!hasMarkers && endsInsideUnquotedValue(text)) {
       throw new ConfigException(
-          "%s: the file may be incomplete, because it lacks the end of the applied file; if that is intended, add the first line \"%s\" and the last line \"%s\""
-              .formatted(path, BEGIN_MARKER, END_MARKER));
+          "%s:%d: the file may be incomplete, because it ends in an unquoted value without a line break; %s"
+              .formatted(path, text.lines().count(), REMEDY));
     }
+    return new ConfigFile(path, root, hasMarkers);
   }
 
-  /** Returns whether the last value in {@code node} ends with a bracket, a brace or a quote. */
-  private static boolean endsWithDelimiter(Node node) {
-    return switch (node) {
-      case CollectionNode<?> collection when collection.getFlowStyle() == FlowStyle.FLOW -> true;
-      case MappingNode mapping -> endsWithDelimiter(mapping.getValue().getLast().getValueNode());
-      case SequenceNode sequence -> endsWithDelimiter(sequence.getValue().getLast());
-      case ScalarNode scalar ->
-          scalar.getScalarStyle() == ScalarStyle.SINGLE_QUOTED
-              || scalar.getScalarStyle() == ScalarStyle.DOUBLE_QUOTED;
-      default -> false;
-    };
+  /** Returns why a running node would not apply this file as a change. */
+  public Optional<String> findMarkerProblem() {
+    return hasMarkers
+        ? Optional.empty()
+        : Optional.of(
+            "%s: a running node applies a change only if marker lines show that the file is not half copied; %s"
+                .formatted(path, REMEDY));
   }
 
-  /** {@code node} extends to the end of this file, and {@code applied} is its earlier version. */
-  private boolean mayBeTruncated(Node node, Node applied) {
-    if (node instanceof CollectionNode<?> collection
-        && collection.getFlowStyle() == FlowStyle.FLOW) {
+  /** Throws {@link ConfigException} unless {@link #hasMarkers}. */
+  public void checkMarkers() {
+    findMarkerProblem()
+        .ifPresent(problem -> {
+          throw new ConfigException(problem);
+        });
+  }
+
+  private static boolean endsInsideUnquotedValue(String text) {
+    String content = text.stripTrailing();
+    if (text.substring(content.length()).matches("(?s).*[\r\n].*")) {
       return false;
     }
-    if (node instanceof ScalarNode scalar && applied instanceof ScalarNode appliedScalar) {
-      String value = scalar.getValue().strip();
-      String appliedValue = appliedScalar.getValue().strip();
-      return !value.equals(appliedValue)
-          && (!text.endsWith("\n")
-              || appliedValue.startsWith(value + " ")
-              || value.lines().count() < appliedValue.lines().count());
-    }
-    SequencedMap<String, Node> children = mapChildren(node);
-    SequencedMap<String, Node> appliedChildren = mapChildren(applied);
-    if (appliedChildren.isEmpty()) {
-      return false;
-    }
-    if (!children.containsKey(appliedChildren.sequencedKeySet().getLast())) {
-      return true;
-    }
-    Node appliedChild = appliedChildren.get(children.sequencedKeySet().getLast());
-    return appliedChild != null
-        && mayBeTruncated(children.sequencedValues().getLast(), appliedChild);
+    int endIndex = content.codePointCount(0, content.length());
+    return Streams.stream(new Yaml().parse(Reader.of(text)))
+        .anyMatch(event -> isUnquotedValue(event) && event.getEndMark().getIndex() >= endIndex);
   }
 
-  /** Returns a mapping's values by key, and a list's items by their name or text. */
-  private static SequencedMap<String, Node> mapChildren(Node node) {
-    SequencedMap<String, Node> children = new LinkedHashMap<>();
-    if (node instanceof MappingNode mapping) {
-      mapping
-          .getValue()
-          .forEach(entry -> children.put(getIdentity(entry.getKeyNode()), entry.getValueNode()));
-    } else if (node instanceof SequenceNode sequence) {
-      sequence.getValue().forEach(item -> children.put(getIdentity(item), item));
-    }
-    return children;
-  }
-
-  private static String getIdentity(Node node) {
-    if (node instanceof ScalarNode scalar) {
-      return scalar.getValue();
-    }
-    Map<String, Node> children = mapChildren(node);
-    return IDENTITY_KEYS.stream()
-        .flatMap(key -> Stream.ofNullable(children.get(key)))
-        .findFirst()
-        .map(ConfigFile::getIdentity)
-        .orElse("");
+  private static boolean isUnquotedValue(Event event) {
+    return event instanceof AliasEvent
+        || (event instanceof ScalarEvent scalar && !scalar.isSQuoted() && !scalar.isDQuoted());
   }
 }

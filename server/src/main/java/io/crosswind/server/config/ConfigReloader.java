@@ -28,7 +28,6 @@ public final class ConfigReloader {
   private ClusterConfig config;
   private String seenStamp;
   private String loadedStamp;
-  private ConfigFile appliedFile;
   private @Nullable String loggedError;
 
   /** Loads the file, and throws {@link ConfigException} unless it lists {@code nodeId}. */
@@ -37,8 +36,9 @@ public final class ConfigReloader {
     this.nodeId = nodeId;
     seenStamp = readStamp(file);
     loadedStamp = seenStamp;
-    appliedFile = ConfigFile.readFile(file);
-    config = parseConfig(appliedFile, nodeId);
+    ConfigFile contents = ConfigFile.readFile(file);
+    config = parseConfig(contents, nodeId);
+    contents.findMarkerProblem().ifPresent(problem -> LOGGER.warn("{}", problem));
   }
 
   public ClusterConfig getConfig() {
@@ -60,7 +60,7 @@ public final class ConfigReloader {
       ConfigFile newFile = ConfigFile.readFile(file);
       ClusterConfig newConfig = parseConfig(newFile, nodeId);
       if (!newConfig.equals(config)) {
-        newFile.checkEnding(appliedFile);
+        newFile.checkMarkers();
       }
       if (!getStartupSettings(newConfig).equals(getStartupSettings(config))) {
         throw new ConfigException(
@@ -71,7 +71,6 @@ public final class ConfigReloader {
         return Optional.empty();
       }
       loadedStamp = seenStamp;
-      appliedFile = newFile;
       if (newConfig.equals(config)) {
         return Optional.empty();
       }

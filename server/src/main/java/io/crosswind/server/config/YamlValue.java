@@ -49,12 +49,7 @@ public final class YamlValue {
     this.node = node;
   }
 
-  /** Returns the root of a file of at most 3 million characters, nested at most 50 deep. */
-  public static YamlValue readFile(Path file) {
-    return parseText(file, readText(file));
-  }
-
-  /** Decodes the file by its byte order mark, or else as UTF-8. */
+  /** Decodes at most 3 million characters by the byte order mark, or else as UTF-8. */
   public static String readText(Path file) {
     try (var reader =
         new UnicodeReader(
@@ -97,10 +92,6 @@ public final class YamlValue {
             ? file + ": permission denied"
             : "%s: cannot read the file as UTF-8 YAML: %s".formatted(file, failure.getMessage()),
         failure);
-  }
-
-  Node getNode() {
-    return node;
   }
 
   public ConfigException createError(String problem) {

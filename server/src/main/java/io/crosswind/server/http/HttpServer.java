@@ -167,7 +167,7 @@ public final class HttpServer implements AutoCloseable {
       BooleanSupplier isCopyingLog) {
     dispatcher
         .findUnavailabilityReason()
-        .or(accessControl::findAuditProblem)
+        .or(accessControl::findProblem)
         .or(() ->
             Optional.of("this voter is copying the query log from the leader")
                 .filter(_ -> isCopyingLog.getAsBoolean()))

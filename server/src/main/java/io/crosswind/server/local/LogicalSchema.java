@@ -8,6 +8,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.NamedRelation;
@@ -20,7 +21,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A catalog as one server holds it.
@@ -136,13 +139,42 @@ record LogicalSchema(
 
   /** Records that {@code name} could not be created, and returns the error for its readers. */
   QueryError addMissingRelation(TableName name, QueryException cause) {
+    return addMissingRelation(name, cause, null);
+  }
+
+  private QueryError addMissingRelation(
+      TableName name, QueryException cause, @Nullable String detail) {
     var error =
-        QueryError.of(
+        new QueryError(
             cause.getError().sqlState(),
             "relation %s.%s is unavailable: %s"
-                .formatted(name.schema(), name.name(), cause.getMessage()));
+                .formatted(name.schema(), name.name(), cause.getMessage()),
+            detail,
+            null,
+            0,
+            0,
+            QueryError.Kind.PERMANENT);
     missingRelations.put(name, error);
     return error;
+  }
+
+  /** Like {@link #addMissingRelation}. The detail has the view's text, which pg_views now lacks. */
+  QueryError addMissingView(ViewDefinition view, QueryException cause) {
+    ViewDefinition.Origin origin = view.origin();
+    String columnList =
+        origin == null || origin.columns().isEmpty()
+            ? ""
+            : origin.columns().stream()
+                .map(SqlText::quoteIdentifier)
+                .collect(Collectors.joining(", ", " (", ")"));
+    return addMissingRelation(
+        ViewEditor.qualifyName(view.name()),
+        cause,
+        "Its definition is: %s%s AS %s"
+            .formatted(
+                SqlText.quoteIdentifier(view.name()),
+                columnList,
+                (origin == null ? view.sql() : origin.sql()).strip()));
   }
 
   /** Returns whether another attempt may create a missing relation from the same catalog. */

@@ -16,6 +16,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.BarrierSql;
 import io.crosswind.server.query.NamedRelation;
 import io.crosswind.server.query.RetainedQueries;
 import io.crosswind.server.query.ViewDefinition;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,7 +100,10 @@ final class SchemaInstaller {
             InexactConstructs.read(server, catalog));
     tableDefinitions.forEach((name, definition) -> {
       if (!installedTables.containsKey(name)) {
-        tryCreateRelation(name, () -> createTable(name, definition), schema);
+        tryCreateRelation(
+            name,
+            () -> createTable(name, definition),
+            failure -> schema.addMissingRelation(name, failure));
       }
     });
     Map<TableName, Long> oids = readRelationOids();
@@ -143,7 +148,10 @@ final class SchemaInstaller {
             }
             installView(definition, isConfigured, schema);
           },
-          schema);
+          failure ->
+              isConfigured
+                  ? schema.addMissingRelation(name, failure)
+                  : schema.addMissingView(definition, failure));
       if (view != null && !schema.views().containsKey(name)) {
         dropView(name);
       }
@@ -276,7 +284,10 @@ final class SchemaInstaller {
         .checkRelations(schema.mapUnavailableRelations());
     AnalyzedQuery query = analyzer.translateStatement(statement, schema);
     if (isConfigured) {
-      editor.checkColumnBindings(sql);
+      editor.checkColumnBindings(sql, /* isGrantedInput= */ false);
+      if (BarrierSql.isBarrier(sql)) {
+        query.views().forEach(input -> checkGrantedInput(editor, input));
+      }
     }
     for (NamedRelation relation : query.relations()) {
       // Only text with its own settings has unqualified names.
@@ -314,6 +325,18 @@ final class SchemaInstaller {
     schema.views().put(name, view);
   }
 
+  private static void checkGrantedInput(ViewEditor editor, ViewDefinition input) {
+    try {
+      editor.checkColumnBindings(input.sql(), /* isGrantedInput= */ true);
+    } catch (QueryException failure) {
+      throw new QueryException(
+          failure
+              .getError()
+              .withMessage("in view \"%s\", %s".formatted(input.name(), failure.getMessage())),
+          failure);
+    }
+  }
+
   /** Throws 42P01 if the configured view {@code name} depends on a saved view or a later one. */
   private List<TableName> readInputViewNames(
       ViewEditor editor, TableName name, LogicalSchema schema) {
@@ -343,7 +366,8 @@ final class SchemaInstaller {
     return oids;
   }
 
-  private static void tryCreateRelation(TableName name, Runnable creation, LogicalSchema schema) {
+  private static void tryCreateRelation(
+      TableName name, Runnable creation, Function<QueryException, QueryError> failureRecorder) {
     try {
       // PostgreSQL would truncate a longer name, and analysis would not recognize the relation.
       if (Math.max(Utf8.encodedLength(name.schema()), Utf8.encodedLength(name.name())) > 63) {
@@ -351,7 +375,7 @@ final class SchemaInstaller {
       }
       creation.run();
     } catch (QueryException failure) {
-      LOGGER.warn("{}", schema.addMissingRelation(name, failure).message());
+      LOGGER.warn("{}", failureRecorder.apply(failure).message());
     }
   }
 

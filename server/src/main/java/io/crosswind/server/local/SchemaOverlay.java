@@ -413,7 +413,7 @@ final class SchemaOverlay {
       TypeBindings.checkView(editor, view, sql, schema.catalog());
       if (!isClientView(view)) {
         checkConfiguredInputs(name);
-        editor.checkColumnBindings(sql);
+        editor.checkColumnBindings(sql, /* isGrantedInput= */ false);
       }
       registerView(name);
       createdViews.put(name, new CreatedView(view, sql));
@@ -424,7 +424,10 @@ final class SchemaOverlay {
         throw failure;
       }
       editor.connection().execute("ROLLBACK TO creation");
-      var _ = schema.addMissingRelation(name, failure);
+      var _ =
+          isClientView(view)
+              ? schema.addMissingView(view, failure)
+              : schema.addMissingRelation(name, failure);
     }
     editor.connection().execute("RELEASE creation");
   }

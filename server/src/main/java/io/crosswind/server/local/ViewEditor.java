@@ -174,7 +174,7 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
   }
 
   /** Applies {@link ColumnBindingCheck} to the valid query of a configured view. */
-  void checkColumnBindings(String sql) {
+  void checkColumnBindings(String sql, boolean isGrantedInput) {
     // Since PostgreSQL 17, only this output of a tree has locations.
     Map<String, String> parameters =
         LocalSettings.toParameters(appendTemporarySchema(defaultSettings));
@@ -197,7 +197,7 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
             .toList()
             .getLast();
     connection.execute("ROLLBACK TO bindings");
-    ColumnBindingCheck.checkQuery(sql, nodeText, this::isValidQuery);
+    ColumnBindingCheck.checkQuery(sql, nodeText, isGrantedInput, this::isValidQuery);
     connection.execute("RELEASE bindings");
   }
 

@@ -1,5 +1,7 @@
 package io.crosswind.server.security;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.TableName;
@@ -11,13 +13,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what a client may do, and writes each decision to the audit log. */
 public final class AccessControl {
+  private static final int COMPARISON_TIMEOUT_SECONDS = 15;
+
   private final UserDirectory users;
   private final AuditLog auditLog;
+  private volatile CompletableFuture<Void> firstComparison =
+      CompletableFuture.completedFuture(null);
 
   /** {@code usersFile} is null for no authentication. Throws ConfigException. */
   public AccessControl(
@@ -32,20 +42,38 @@ public final class AccessControl {
 
   /** Applies the revocations of other nodes' newer users files. Requires a users file. */
   public PeriodicTask startUsersComparison(Exchange exchange, Membership membership) {
-    return UsersComparison.startTask(users, exchange, membership);
+    firstComparison = new CompletableFuture<>();
+    return UsersComparison.startTask(users, exchange, membership, firstComparison);
   }
 
   public boolean requiresPassword() {
     return users.requiresPassword();
   }
 
-  /** Binds a client to the current account of {@code userName}. Call it before authentication. */
+  /**
+   * Binds a client to the current account of {@code userName}. Call it before authentication. After
+   * a start it waits for the live peers, whose users files may have removed that user.
+   */
   public Client createClient(String userName, String protocol, String address) {
+    awaitFirstComparison();
     return new Client(
         userName,
         protocol,
         address,
         users.findAccount(userName).map(account -> account.user().accountId()).orElse(""));
+  }
+
+  private void awaitFirstComparison() {
+    try {
+      Uninterruptibles.getUninterruptibly(
+          firstComparison, COMPARISON_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException failure) {
+      throw new QueryException(
+          QueryError.of(
+              SqlState.CANNOT_CONNECT_NOW,
+              "this node has not yet compared its users file with those of the other nodes"),
+          failure);
+    }
   }
 
   public ScramVerifier getVerifier(Client client) {
@@ -82,10 +110,14 @@ public final class AccessControl {
     return user;
   }
 
-  /** Returns the user's current rights; empty for an unknown user. */
+  /** Returns the user's current rights; empty for an unknown user. Throws 57P03 like a login. */
   public Optional<User> findUser(String name) {
     return users.requiresPassword()
-        ? users.findAccount(name).map(Account::user)
+        // The node's own statements have no user, and run whatever the users file holds.
+        ? Optional.of(name)
+            .filter(_ -> !name.isEmpty())
+            .flatMap(users::findAccount)
+            .map(Account::user)
         : Optional.of(new User("anonymous", true, List.of()));
   }
 
@@ -113,9 +145,10 @@ public final class AccessControl {
     auditLog.recordEvent(event, client, details);
   }
 
-  /** Returns why requests cannot be audited, except for a full disk, which has its own check. */
-  public Optional<String> findAuditProblem() {
+  /** Returns why no request is accepted, except for a full disk, which has its own check. */
+  public Optional<String> findProblem() {
     return Optional.of("this node cannot write its audit log")
-        .filter(_ -> auditLog.hasWriteFailed() && !auditLog.canOpenFile());
+        .filter(_ -> auditLog.hasWriteFailed() && !auditLog.canOpenFile())
+        .or(users::findProblem);
   }
 }

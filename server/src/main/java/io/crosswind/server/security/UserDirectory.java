@@ -4,6 +4,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.config.ConfigException;
+import io.crosswind.server.config.ConfigFile;
 import io.crosswind.server.config.YamlValue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -35,6 +36,10 @@ final class UserDirectory {
   private final @Nullable Path file;
   private final Supplier<Set<String>> sourceNames;
   private String loadError = "";
+
+  /** Whether the file has no readable entry, so that it may have removed any user. */
+  private boolean isUnreadable;
+
   private long nextRetryNanos;
   private final UsersHistory history;
   private String validText = "";
@@ -46,7 +51,7 @@ final class UserDirectory {
 
   private Map<String, Account> validAccounts = Map.of();
 
-  /** The accounts of each node that has replaced {@link #validText} with another file. */
+  /** The accounts of each node whose other file may be newer than {@link #validText}. */
   private final Map<String, List<AccountLimit>> peerLimits = new HashMap<>();
 
   /** {@link #fileAccounts} within {@link #peerLimits}. */
@@ -70,7 +75,10 @@ final class UserDirectory {
             file + ": no such file; create the first user with crosswind add-user");
       }
       fileVersion = readFileVersion(file);
-      loadAccounts(file, YamlValue.readText(file));
+      String text = YamlValue.readText(file);
+      ConfigFile contents = ConfigFile.parseText(file, text);
+      loadAccounts(contents, text);
+      contents.findMarkerProblem().ifPresent(problem -> LOGGER.warn("{}", problem));
     }
   }
 
@@ -104,11 +112,22 @@ final class UserDirectory {
                 name, history.getSaltKey().secret().getBytes(StandardCharsets.UTF_8)));
   }
 
+  /** Throws SQLSTATE 57P03 while {@link #findProblem} is present. */
   synchronized Optional<Account> findAccount(String name) {
+    Optional<String> problem = findProblem();
+    if (problem.isPresent()) {
+      throw new QueryException(SqlState.CANNOT_CONNECT_NOW, problem.get());
+    }
+    return Optional.ofNullable(accounts.get(name));
+  }
+
+  /** Returns why this node refuses every user. Unauthenticated clients see the text. */
+  synchronized Optional<String> findProblem() {
     if (file != null) {
       reloadIfChanged(file);
     }
-    return Optional.ofNullable(accounts.get(name));
+    return Optional.of("this node's users file has no readable entry; its log has the cause")
+        .filter(_ -> isUnreadable);
   }
 
   /** Returns the grants that any user has. The same object is returned until the file changes. */
@@ -126,15 +145,18 @@ final class UserDirectory {
 
   synchronized UsersComparison.Response compareFile(UsersComparison.Request request) {
     history.mergeSaltKey(request.saltKey());
-    boolean isOutdated =
-        !request.fileDigest().equals(describeFile().fileDigest())
-            && (history.containsDigest(request.fileDigest())
-                || UsersFile.replacesDigest(validText, request.fileDigest()));
+    boolean isDifferent = !request.fileDigest().equals(describeFile().fileDigest());
     return new UsersComparison.Response(
-        isOutdated,
-        isOutdated
+        isDifferent && hasReplaced(request.fileDigest()),
+        isDifferent
             ? validAccounts.values().stream().map(AccountLimit::fromAccount).toList()
-            : List.of());
+            : List.of(),
+        validDigest);
+  }
+
+  /** Returns whether {@code digest} is that of the current file or of one of its predecessors. */
+  private boolean hasReplaced(String digest) {
+    return history.containsDigest(digest) || UsersFile.replacesDigest(validText, digest);
   }
 
   synchronized void applyComparison(
@@ -145,6 +167,12 @@ final class UserDirectory {
     if (response.isOutdated()) {
       LOGGER.warn(
           "node {} has replaced this version of {}; applying what its version revokes", node, file);
+      peerLimits.put(node, response.limits());
+    } else if (!hasReplaced(response.fileDigest())) {
+      LOGGER.warn(
+          "node {} has another version of {}, and neither is known to be newer; applying only what both allow until one is copied over the other",
+          node,
+          file);
       peerLimits.put(node, response.limits());
     } else {
       peerLimits.remove(node);
@@ -161,10 +189,8 @@ final class UserDirectory {
     }
   }
 
-  private void loadAccounts(Path usersFile, String text) {
-    validAccounts =
-        UsersFile.parseAccounts(YamlValue.parseText(usersFile, text))
-            .resolveGrants(sourceNames.get());
+  private void loadAccounts(ConfigFile contents, String text) {
+    validAccounts = UsersFile.parseAccounts(contents.root()).resolveGrants(sourceNames.get());
     fileAccounts = validAccounts;
     if (!text.equals(validText)) {
       validText = text;
@@ -196,17 +222,29 @@ final class UserDirectory {
     String text = "";
     try {
       text = YamlValue.readText(usersFile);
-      loadAccounts(usersFile, text);
+      ConfigFile contents = ConfigFile.parseText(usersFile, text);
+      if (!text.equals(validText)) {
+        contents.checkMarkers();
+      }
+      loadAccounts(contents, text);
       loadError = "";
+      isUnreadable = false;
       LOGGER.info("Loaded {} users from {}", accounts.size(), usersFile);
     } catch (ConfigException failure) {
       nextRetryNanos = System.nanoTime() + RELOAD_RETRY_INTERVAL.toNanos();
-      InvalidUsersFile.readLimits(usersFile, text, sourceNames.get())
-          .ifPresent(limits -> fileAccounts = AccountLimit.applyLimits(validAccounts, limits));
+      Optional<List<AccountLimit>> limits =
+          InvalidUsersFile.readLimits(usersFile, text, sourceNames.get());
+      isUnreadable = limits.isEmpty();
+      limits.ifPresent(entries -> fileAccounts = AccountLimit.applyLimits(validAccounts, entries));
       applyPeerLimits();
       if (!loadError.equals(failure.getMessage())) {
         loadError = String.valueOf(failure.getMessage());
-        LOGGER.error("Keeping the previous users, less what the file revokes: {}", loadError);
+        LOGGER.error(
+            "{}: {}",
+            isUnreadable
+                ? "Refusing every user"
+                : "Keeping the previous users, less what the file revokes",
+            loadError);
       }
     }
   }

@@ -8,21 +8,30 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Asks each other node whether it has replaced this node's users file, and if so applies what the
- * replacement revokes. Nodes send nothing until a file changes or a node restarts.
+ * Compares this node's users file with that of each other node, and applies what a file revokes
+ * unless it is known to be older. Nodes send nothing until a file changes or a node restarts.
  */
 final class UsersComparison {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
+  /** How long after this node's start a peer that has not been heard may still be running. */
+  private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(3);
+
   /** {@code loadCount} increases whenever the sender's process loads its users file. */
   record Request(long loadCount, String fileDigest, UsersHistory.SaltKey saltKey) {}
 
-  /** {@code limits} are the responder's accounts if the requester's file {@code isOutdated}. */
-  record Response(boolean isOutdated, List<AccountLimit> limits) {}
+  /**
+   * The responder's file.
+   *
+   * @param isOutdated whether it has replaced the requester's
+   * @param limits its accounts, if the files differ
+   */
+  record Response(boolean isOutdated, List<AccountLimit> limits, String fileDigest) {}
 
   private record SentRequest(long peerIncarnation, Request request) {}
 
@@ -33,14 +42,30 @@ final class UsersComparison {
   private final Map<String, Request> receivedRequests = new ConcurrentHashMap<>();
   private final Set<String> pendingNodes = ConcurrentHashMap.newKeySet();
 
-  private UsersComparison(UserDirectory users, Exchange exchange, Membership membership) {
+  /** The peers to which a call has ended. */
+  private final Set<String> calledNodes = ConcurrentHashMap.newKeySet();
+
+  private final long startNanos = System.nanoTime();
+  private final CompletableFuture<Void> firstComparison;
+
+  private UsersComparison(
+      UserDirectory users,
+      Exchange exchange,
+      Membership membership,
+      CompletableFuture<Void> firstComparison) {
+    this.firstComparison = firstComparison;
     this.users = users;
     this.exchange = exchange;
     this.membership = membership;
   }
 
-  static PeriodicTask startTask(UserDirectory users, Exchange exchange, Membership membership) {
-    var comparison = new UsersComparison(users, exchange, membership);
+  /** Completes {@code firstComparison} once a call to each live peer has ended. */
+  static PeriodicTask startTask(
+      UserDirectory users,
+      Exchange exchange,
+      Membership membership,
+      CompletableFuture<Void> firstComparison) {
+    var comparison = new UsersComparison(users, exchange, membership, firstComparison);
     exchange.registerCallHandler(Request.class, comparison::handleRequest);
     return new PeriodicTask("users-comparison", CHECK_INTERVAL, comparison::sendRequests);
   }
@@ -76,7 +101,22 @@ final class UsersComparison {
                   sentRequests.remove(node);
                 }
                 pendingNodes.remove(node);
+                calledNodes.add(node);
+                updateFirstComparison(nodes);
               });
+    }
+    updateFirstComparison(nodes);
+  }
+
+  private void updateFirstComparison(List<String> nodes) {
+    boolean hasDiscoveryEnded = System.nanoTime() - startNanos > DISCOVERY_TIMEOUT.toNanos();
+    if (!firstComparison.isDone()
+        && nodes.stream()
+            .allMatch(node ->
+                node.equals(membership.getLocalNode())
+                    || calledNodes.contains(node)
+                    || (hasDiscoveryEnded && !membership.isAlive(node)))) {
+      firstComparison.complete(null);
     }
   }
 }

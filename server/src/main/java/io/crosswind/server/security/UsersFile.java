@@ -6,6 +6,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
+import io.crosswind.server.config.ConfigFile;
 import io.crosswind.server.config.YamlValue;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,14 +41,16 @@ public final class UsersFile {
 
   private UsersFile() {}
 
-  /** Throws ConfigException unless a node can read {@code file}. */
-  public static void checkFile(Path file) {
-    readAccounts(file);
+  /** Returns the grants that any user has. Throws ConfigException unless a node can read it. */
+  public static Set<Grant> readAllGrants(Path file) {
+    return readAccounts(file).resolveGrants(Set.of()).values().stream()
+        .flatMap(account -> account.user().grants().stream())
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   /** Throws ConfigException. */
   static Accounts readAccounts(Path file) {
-    return parseAccounts(YamlValue.readFile(file));
+    return parseAccounts(ConfigFile.readFile(file).root());
   }
 
   /** Throws ConfigException. */
@@ -117,7 +121,9 @@ public final class UsersFile {
         var _ = channel.lock()) {
       String text = Files.exists(file) ? YamlValue.readText(file) : "";
       Accounts accounts =
-          text.isEmpty() ? Accounts.createEmpty() : parseAccounts(YamlValue.parseText(file, text));
+          text.isEmpty()
+              ? Accounts.createEmpty()
+              : parseAccounts(ConfigFile.parseText(file, text).root());
       countRemovals(accounts);
       change.accept(accounts);
       if (accounts.hasUncountedRemovals()) {
@@ -168,7 +174,6 @@ public final class UsersFile {
         .forEach((name, grants) ->
             putStrings(
                 root.withArrayProperty("groups").addObject().put("name", name), "grants", grants));
-    // Before the users, so that a partly copied file gives no account its predecessor's identity.
     accounts
         .removalCounts()
         .forEach((name, count) ->
@@ -204,7 +209,7 @@ public final class UsersFile {
     }
     Files.writeString(
         temporaryFile,
-        YAML.writeValueAsString(root) + formatReplacedDigests(previousText),
+        ConfigFile.addMarkers(YAML.writeValueAsString(root) + formatReplacedDigests(previousText)),
         StandardOpenOption.TRUNCATE_EXISTING,
         StandardOpenOption.SYNC);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);

@@ -8,12 +8,14 @@ import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.security.Grant;
 import io.crosswind.server.security.User;
 import io.crosswind.server.telemetry.ClusterStatus;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Finds the configured tables and views that not even an administrator could read on a node. */
 public final class SchemaChecker {
@@ -25,9 +27,12 @@ public final class SchemaChecker {
    * Installs the schema in a new {@code database}, and returns a message for each such relation.
    */
   public static List<String> checkSchema(
-      LocalDatabase database, Catalog catalog, ClusterConfig config) {
+      LocalDatabase database, Catalog catalog, ClusterConfig config, Set<Grant> grants) {
     Map<String, String> views = new LinkedHashMap<>();
-    config.views().forEach(view -> views.put(view.name(), view.sql()));
+    config
+        .views()
+        .forEach(view ->
+            views.put(view.name(), ViewCatalog.formatBarrier(view, grants).orElse(view.sql())));
     database.addSetupStatement(SystemTables.formatDefinitions());
     database.installCatalog(catalog, views);
     List<String> messages =

@@ -22,6 +22,7 @@ import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.BarrierSql;
 import io.crosswind.server.query.NamedRelation;
 import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.ViewDefinition;
@@ -53,8 +54,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ViewCatalog {
   static final String SCHEMA = "public";
-  private static final String BARRIER_PREFIX = "SELECT * FROM (";
-  private static final String BARRIER_SUFFIX = ") barrier OFFSET 0";
 
   /** The system relations and functions that show which views exist. */
   private static final Pattern VIEW_LISTING =
@@ -118,10 +117,7 @@ public final class ViewCatalog {
     Map<String, String> barrierDefinitions = new HashMap<>();
     List<ViewDefinition> definitions = new ArrayList<>();
     for (ViewConfig view : config.get().views()) {
-
-      if (grants.contains(new Grant(SCHEMA, view.name()))) {
-        formatBarrier(view.sql()).ifPresent(sql -> barrierDefinitions.put(view.name(), sql));
-      }
+      formatBarrier(view, grants).ifPresent(sql -> barrierDefinitions.put(view.name(), sql));
       definitions.add(
           new ViewDefinition(
               view.name(), barrierDefinitions.getOrDefault(view.name(), view.sql())));
@@ -300,8 +296,7 @@ public final class ViewCatalog {
     return view != null
         && barriers.definitions().containsKey(view.name())
         && view.inputs().isEmpty()
-        && view.sql().startsWith(BARRIER_PREFIX)
-        && view.sql().endsWith(BARRIER_SUFFIX);
+        && BarrierSql.isBarrier(view.sql());
   }
 
   /** A saved view that could not be installed has no definition, but has recorded its inputs. */
@@ -351,9 +346,13 @@ public final class ViewCatalog {
     }
   }
 
-  private static Optional<String> formatBarrier(String sql) {
+  /** Returns the text to install for {@code view} if one of {@code grants} names it. */
+  static Optional<String> formatBarrier(ViewConfig view, Set<Grant> grants) {
+    if (!grants.contains(new Grant(SCHEMA, view.name()))) {
+      return Optional.empty();
+    }
     try {
-      return Optional.of(BARRIER_PREFIX + StatementParser.parseQuery(sql).sql() + BARRIER_SUFFIX);
+      return Optional.of(BarrierSql.formatBarrier(StatementParser.parseQuery(view.sql()).sql()));
     } catch (QueryException _) {
       return Optional.empty(); // A grant on the view then gives no access.
     }

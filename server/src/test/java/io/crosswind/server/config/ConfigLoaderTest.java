@@ -79,11 +79,11 @@ class ConfigLoaderTest {
     ConfigReloader reloader = new ConfigReloader(file, "a");
 
     for (String text :
-        List.of(VALID_TEXT + "typo: 1", VALID_TEXT.replace("sql_port: 1", "sql_port: 11"))) {
-      Files.writeString(file, text);
+        List.of(VALID_TEXT + "typo: 1\n", VALID_TEXT.replace("sql_port: 1", "sql_port: 11"))) {
+      Files.writeString(file, ConfigFile.addMarkers(text));
       assertThat(reloader.pollChange().or(reloader::pollChange)).isEmpty();
     }
-    Files.writeString(file, VALID_TEXT + "limits: {max_queue_ms: 5}");
+    Files.writeString(file, ConfigFile.addMarkers(VALID_TEXT + "limits: {max_queue_ms: 5}\n"));
 
     assertThat(reloader.pollChange()).isEmpty();
     assertThat(reloader.pollChange().orElseThrow().limits().maxQueueMs()).isEqualTo(5);

@@ -56,17 +56,36 @@ class ConfigReloaderTest {
   }
 
   @Test
-  void appliesNoAppendedEntryThatIsTruncatedWithinALine() throws IOException {
+  void appliesNoPrefixOfAFileWithAnAppendedEntry() throws IOException {
     String entry = "- name: us_orders\n  sql: |\n    SELECT id FROM orders\n    WHERE id < 100\n";
     var reloader = new ConfigReloader(file, "a");
 
-    for (int length = 1; length < entry.length(); length++) {
-      String prefix = entry.substring(0, length);
-      if (!prefix.endsWith("\n")) {
-        assertThat(reloadText(reloader, TEXT + prefix)).as(prefix).isEmpty();
+    for (String text : List.of(TEXT + entry, MARKED_TEXT.formatted(TEXT + entry).strip())) {
+      for (int length = 0; length < text.length(); length++) {
+        String prefix = text.substring(0, length);
+        assertThat(reloadText(reloader, prefix)).as(prefix).isEmpty();
       }
     }
-    assertThat(reloadText(reloader, TEXT + "- {name: v, sql: SELECT 1}")).isPresent();
+    assertThat(reloadText(reloader, MARKED_TEXT.formatted(TEXT + entry))).isPresent();
+  }
+
+  @Test
+  void refusesAFileThatEndsInsideAnUnquotedValueAtStartup() throws IOException {
+    for (String ending : List.of("table: order", "result_retention_s: 864", "WHERE region ")) {
+      Files.writeString(file, TEXT.substring(0, TEXT.indexOf(ending)) + ending);
+
+      assertThatThrownBy(() -> new ConfigReloader(file, "a"))
+          .hasMessageContainingAll("may be incomplete", "# BEGIN crosswind", "# END crosswind");
+    }
+    for (String ending :
+        List.of(
+            "- {name: v, sql: SELECT 1}",
+            "- name: v\n  sql: 'SELECT 1'",
+            "- name: 😀\n  sql: SELECT 1 # end")) {
+      Files.writeString(file, TEXT + ending);
+
+      assertThat(new ConfigReloader(file, "a").getConfig().views()).hasSize(2);
+    }
   }
 
   @Test
@@ -77,18 +96,6 @@ class ConfigReloaderTest {
     Files.writeString(file, TEXT.substring(0, TEXT.indexOf("    WHERE")));
 
     assertThatThrownBy(() -> new ConfigReloader(file, "a")).isInstanceOf(ConfigException.class);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "without markers, the prefix equals a complete file",
-      withExceptions = AssertionError.class)
-  void appliesNoAppendedEntryThatIsTruncatedAtALineBreak() throws IOException {
-    var reloader = new ConfigReloader(file, "a");
-
-    assertThat(
-            reloadText(reloader, TEXT + "- name: us_orders\n  sql: |\n    SELECT id FROM orders\n"))
-        .isEmpty();
   }
 
   @Test
@@ -103,16 +110,21 @@ class ConfigReloaderTest {
   }
 
   @Test
-  void appliesEditsWithoutMarkersAndRemovalOfTheEndWithThem() throws IOException {
+  void appliesEditsOnlyBetweenBothMarkers() throws IOException {
     for (String text :
         List.of(
             TEXT + "- {name: v, sql: SELECT 1}\n",
             TEXT.replace("  - {source: eu}\n", ""),
             TEXT.replace("'eu'", "'emea'"),
             TEXT.replace("86400", "864"),
-            MARKED_TEXT.formatted(TEXT.substring(0, TEXT.indexOf("views:"))))) {
+            TEXT.substring(0, TEXT.indexOf("views:")))) {
       var reloader = new ConfigReloader(Files.writeString(file, TEXT), "a");
-      assertThat(reloadText(reloader, text)).as(text).isPresent();
+      for (String format :
+          List.of("%s", "%s# END crosswind\n", MARKED_TEXT + "planner: {live_costs: false}\n")) {
+        assertThat(reloadText(reloader, format.formatted(text))).as(format).isEmpty();
+      }
+      String savedText = "\uFEFF# Header\n---\n" + MARKED_TEXT.formatted(text).strip();
+      assertThat(reloadText(reloader, savedText.replace("\n", "\r\n"))).as(text).isPresent();
     }
   }
 
@@ -120,7 +132,8 @@ class ConfigReloaderTest {
   @Test
   void readsAnUnreadableFileAgainAlthoughItsStampIsUnchanged() throws IOException {
     var reloader = new ConfigReloader(file, "a");
-    byte[] bytes = TEXT.replace("86400", "60").getBytes(StandardCharsets.UTF_8);
+    byte[] bytes =
+        MARKED_TEXT.formatted(TEXT.replace("86400", "60")).getBytes(StandardCharsets.UTF_8);
     byte[] undecodable = bytes.clone();
     undecodable[1] = (byte) 0xFF;
     var modificationTime = Files.getLastModifiedTime(Files.write(file, undecodable));

@@ -8,6 +8,7 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import com.google.common.collect.ImmutableMap;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.server.query.BarrierSql;
 import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.ViewDefinition;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,6 +146,41 @@ class ConfiguredViewTest {
       SELECT id, customer FROM orders EXCEPT (TABLE consents UNION ALL TABLE consents LIMIT 1)
       """;
 
+  /** A column that one table loses and another gains would change the meaning of each query. */
+  private static final String UNGRANTED_QUERIES =
+      """
+      SELECT c FROM consents, orders
+      SELECT o.id FROM orders o JOIN consents s ON s.id = o.id WHERE c = 'yes'
+      SELECT count(*) FROM orders o, (TABLE consents) s GROUP BY c
+      SELECT o.id FROM orders o WHERE EXISTS (SELECT FROM orders p, consents s WHERE c = o.note)
+      SELECT j.c FROM (orders JOIN consents USING (id)) j
+      SELECT o.id FROM orders o JOIN consents s ON s.id = o.id JOIN consents t USING (c)
+      SELECT j.c FROM (SELECT * FROM orders JOIN consents USING (id, customer, day)) j
+      SELECT lower(note) AS label, count(*) FROM orders GROUP BY label
+      SELECT note FROM orders WHERE customer IN (TABLE members)
+      SELECT (SELECT * FROM members) AS customer
+      SELECT customer AS buyer FROM orders EXCEPT TABLE members
+      """;
+
+  private static final String GRANTABLE_QUERIES =
+      """
+      SELECT id, note FROM orders WHERE customer > 0 ORDER BY day
+      SELECT * FROM orders JOIN consents USING (id, customer, day)
+      SELECT o.note, s.c FROM orders o JOIN consents s ON s.id = o.id ORDER BY note
+      SELECT id, o.note FROM orders o JOIN consents s USING (id) LEFT JOIN consents t USING (id)
+      SELECT id FROM orders FULL JOIN consents USING (id)
+      SELECT id FROM orders RIGHT JOIN consents USING (id)
+      SELECT note, total FROM orders o JOIN (SELECT count(*) AS total FROM consents) s ON true
+      SELECT word FROM orders o, consents s, unnest(string_to_array(o.note, ' ')) w (word)
+      SELECT j.c FROM (SELECT o.*, s.c FROM orders o, consents s) j
+      SELECT lower(o.note) AS label, s.c, count(*) FROM orders o, consents s GROUP BY 1, s.c
+      SELECT note, count(*) AS total FROM orders GROUP BY note ORDER BY total
+      SELECT id FROM orders o WHERE EXISTS (SELECT * FROM consents s, members a WHERE s.id = o.id)
+      SELECT id FROM orders WHERE customer IN (SELECT customer FROM members)
+      SELECT *, 'us' AS region FROM orders UNION ALL SELECT *, 'eu' FROM orders
+      SELECT to_json(o.*) FROM orders o
+      """;
+
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -167,6 +204,36 @@ class ConfiguredViewTest {
       checkViews(
           database, createCatalog("customer bigint", "id numeric"), POSITIONAL_QUERIES, refusal);
       checkViews(database, createCatalog("id integer"), SINGLE_COLUMN_SQL, AVAILABLE);
+      checkViews(database, CATALOG, formatBarriers(GRANTABLE_QUERIES), AVAILABLE);
+      checkViews(database, CATALOG, UNGRANTED_QUERIES, AVAILABLE);
+      checkViews(
+          database,
+          CATALOG,
+          formatBarriers(UNGRANTED_QUERIES),
+          ".* is unavailable: .*; a (granted|configured) view .*must .*");
+    }
+  }
+
+  @Test
+  void grantedViewNeverReadsAViewWhoseColumnCanMove() {
+    try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
+      for (String sql :
+          List.of(
+              "SELECT c FROM consents, orders",
+              "SELECT * FROM consents JOIN orders USING (id, customer, day)")) {
+        database.installCatalog(
+            CATALOG,
+            ImmutableMap.of(
+                "joined",
+                sql,
+                "selected",
+                "SELECT c FROM joined",
+                "granted",
+                BarrierSql.formatBarrier("TABLE selected")));
+
+        assertThat(describeView(database, "selected")).isEqualTo(AVAILABLE);
+        assertThat(describeView(database, "granted")).contains("in view \"joined\"");
+      }
     }
   }
 
@@ -209,13 +276,11 @@ class ConfiguredViewTest {
   }
 
   @Test
-  @ExpectedToFail(value = "no earlier binding is recorded", withExceptions = AssertionError.class)
   void renamedPrimaryKeyNeverBindsToAnOutputAlias() {
     checkFailureAfterMigration("SELECT day AS id, count(*) FROM consents GROUP BY id");
   }
 
   @Test
-  @ExpectedToFail(value = "no earlier binding is recorded", withExceptions = AssertionError.class)
   void columnNeverBindsToAnotherTableOfItsFromClause() {
     checkFailureAfterMigration("SELECT c FROM consents, orders");
   }
@@ -227,13 +292,12 @@ class ConfiguredViewTest {
   }
 
   @Test
-  @ExpectedToFail(value = "no earlier binding is recorded", withExceptions = AssertionError.class)
   void wildcardOfOneColumnNeverBindsToAnotherColumn() {
     try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
       database.installCatalog(
-          createCatalog("customer integer"), Map.of("granted", SINGLE_COLUMN_SQL));
+          createCatalog("customer integer"), defineGrantedView(SINGLE_COLUMN_SQL));
       database.installCatalog(
-          createCatalog("carrier bigint"), Map.of("granted", SINGLE_COLUMN_SQL));
+          createCatalog("carrier bigint"), defineGrantedView(SINGLE_COLUMN_SQL));
 
       assertThat(describeView(database, "granted")).contains("is unavailable");
     }
@@ -241,13 +305,13 @@ class ConfiguredViewTest {
 
   private void checkFailureAfterMigration(String sql) {
     try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
-      database.installCatalog(CATALOG, Map.of("granted", sql));
+      database.installCatalog(CATALOG, defineGrantedView(sql));
       database.installCatalog(
           LocalFixtures.createCatalog(
               List.of(),
               createTable("public", "orders", "id integer", "c text"),
               createTable("public", "consents", "renamed integer", "day date")),
-          Map.of("granted", sql));
+          defineGrantedView(sql));
 
       assertThat(describeView(database, "granted")).contains("is unavailable");
     }
@@ -307,6 +371,14 @@ class ConfiguredViewTest {
     }
   }
 
+  private static Map<String, String> defineGrantedView(String sql) {
+    return Map.of("granted", BarrierSql.formatBarrier(sql));
+  }
+
+  private static String formatBarriers(String queries) {
+    return queries.lines().map(BarrierSql::formatBarrier).collect(Collectors.joining("\n"));
+  }
+
   private static ViewDefinition defineView(LocalDatabase database, String name) {
     return database.defineView(
         name, List.of(), "SELECT 1 AS customer", SETTINGS, QueryContext.EMPTY);
@@ -340,6 +412,7 @@ class ConfiguredViewTest {
     return LocalFixtures.createCatalog(
         List.of(),
         createTable("public", "orders", "id integer", "customer integer", "day date", "note text"),
+        createTable("public", "members", "customer integer"),
         createTable("public", "consents", consentColumns));
   }
 }

@@ -1,6 +1,7 @@
 package io.crosswind.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
@@ -50,8 +51,12 @@ class HiddenViewTest {
         Statement statement = connection.createStatement()) {
       createViews(cluster);
       hideBaseView(cluster, entry);
+      String detail = "Its definition is: ";
+      String message = catchThrowable(() -> statement.execute("TABLE dependent")).getMessage();
+      assertThat(message).contains(detail).endsWith("AS SELECT id FROM base");
 
-      statement.execute("CREATE OR REPLACE " + DEPENDENT_DEFINITION);
+      statement.execute(
+          "CREATE OR REPLACE VIEW " + message.substring(message.indexOf(detail) + detail.length()));
 
       assertThat(cluster.runQuery(0, "TABLE indirect")).isEqualTo("99");
       statement.execute("DROP VIEW row_type, base");

@@ -65,6 +65,7 @@ class OutdatedUsersFileTest {
 
     restartNode(0);
     restartNode(1);
+    assertThat(readTable("removed", "customers")).isEqualTo("28P01");
     waitForRevocations();
 
     Files.writeString(file, originalText);

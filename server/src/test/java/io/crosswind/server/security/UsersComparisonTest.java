@@ -10,7 +10,6 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two nodes, neither of which has ever loaded the other's users file. */
 class UsersComparisonTest {
@@ -37,13 +36,12 @@ class UsersComparisonTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "after a manual edit, neither file shows which one is newer",
-      withExceptions = AssertionError.class)
   void appliesTheRevocationOfAManualEdit() throws IOException {
     Files.writeString(currentFile, Files.readString(currentFile).replace("salaries", "orders"));
 
     assertThat(compareFiles(outdatedFile, currentFile).getUser("analyst").grants()).isEmpty();
+    assertThat(compareFiles(currentFile, outdatedFile).getUser("analyst").grants()).isEmpty();
+    assertThat(compareFiles(currentFile, currentFile).getUser("analyst").grants()).hasSize(1);
   }
 
   private void writeUser(String name, String grant) throws IOException {

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.config.ConfigException;
+import io.crosswind.server.config.ConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -18,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UsersFileTest {
   private static final ScramVerifier VERIFIER = ScramVerifier.fromPassword("secret");
@@ -64,11 +67,12 @@ class UsersFileTest {
     var users = new UserDirectory(file, Set::of);
     String text = Files.readString(file).replace("removed", "added");
     FileTime time = Files.getLastModifiedTime(Files.writeString(file, "?".repeat(text.length())));
-    assertThat(users.findAccount("added")).isEmpty();
+    assertThat(users.findProblem()).isPresent();
 
     Files.setLastModifiedTime(Files.writeString(file, text), time);
 
-    await().until(() -> users.findAccount("removed").isEmpty());
+    await().until(() -> users.findProblem().isEmpty());
+    assertThat(users.findAccount("removed")).isEmpty();
     assertThat(users.findAccount("added")).isPresent();
   }
 
@@ -111,7 +115,7 @@ class UsersFileTest {
         Files.readString(file).replace("revoked", "added").replace("admin: true", "admin: false");
     var users = new UserDirectory(writeUser(new User("removed", false, List.of())), Set::of);
 
-    for (String text : List.of(editedText + error, "")) {
+    for (String text : List.of(editedText + error, editedText.replace("# END crosswind", ""))) {
       Files.writeString(file, text);
 
       assertThat(users.findAccount("removed")).isEmpty();
@@ -190,15 +194,85 @@ class UsersFileTest {
     assertThat(users.getVerifier("a").matchesPassword("secret")).isFalse();
   }
 
-  @Test
-  @ExpectedToFail(value = "no entry is readable", withExceptions = AssertionError.class)
-  void appliesTheRemovalOfTheLastUserBesideASyntaxError() throws IOException {
-    Path file = writeUser(new User("removed", false, List.of()));
+  @ParameterizedTest
+  @ValueSource(strings = {"users: [\n", ""})
+  void refusesEveryUserWhileNoEntryIsReadable(String text) throws IOException {
+    Path file = writeUser(new User("a", false, List.of()));
+    String validText = Files.readString(file);
     var users = new UserDirectory(file, Set::of);
 
-    Files.writeString(file, "users: [\n");
+    Files.writeString(file, text);
 
-    assertThat(users.findAccount("removed")).isEmpty();
+    assertThatThrownBy(() -> users.getUser("a"))
+        .isInstanceOfSatisfying(
+            QueryException.class,
+            failure -> assertThat(failure.getError().sqlState()).isEqualTo("57P03"));
+    Files.writeString(file, validText);
+    assertThat(users.findAccount("a")).isPresent();
+  }
+
+  @Test
+  void grantsNothingFromAPrefixOfAFile() throws IOException {
+    Path file = writeUser(new User("kept", false, List.of()));
+    var users = new UserDirectory(file, Set::of);
+    String unmarkedText =
+        """
+        users:
+        - &first {name: kept, password: '%s', admin: true}
+        - <<: *first
+          name: added
+          admin: false
+          grants:
+          - invoices_open
+        """
+            .formatted(VERIFIER.formatText());
+    String markedText = ConfigFile.addMarkers(unmarkedText).strip();
+
+    for (String text : List.of(unmarkedText, markedText)) {
+      for (int length = 0; length < text.length(); length++) {
+        Files.writeString(file, text.substring(0, length));
+
+        if (users.findProblem().isEmpty()) {
+          assertThat(users.findAccount("added")).as(text.substring(0, length)).isEmpty();
+        }
+      }
+    }
+    Files.writeString(file, "\uFEFF" + markedText.replace("\n", "\r\n"));
+    assertThat(users.getUser("added").grants()).containsExactly(Grant.parse("invoices_open"));
+  }
+
+  @Test
+  void opensNoPrefixOfAFileThatACommandWrote() throws IOException {
+    Path file = writeUser(new User("a", false, List.of(Grant.parse("invoices_open"))));
+    String text = Files.readString(file).strip();
+
+    for (int length = 1; length < text.length(); length++) {
+      Files.writeString(file, text.substring(0, length));
+
+      assertThatThrownBy(() -> new UserDirectory(file, Set::of))
+          .isInstanceOf(ConfigException.class);
+      assertThatThrownBy(() -> writeUser(new User("b", false, List.of())))
+          .isInstanceOf(ConfigException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void opensAFileWithoutMarkersUnlessItEndsInsideAGrant(int version) throws IOException {
+    String text =
+        "\uFEFFversion: %d\r\nusers:\r\n- name: a\r\n  password: '%s'\r\n  grants:\r\n  - invoices"
+            .formatted(version, VERIFIER.formatText());
+    Path file = Files.writeString(directory.resolve("users.yaml"), text);
+    assertThatThrownBy(() -> new UserDirectory(file, Set::of))
+        .hasMessageContainingAll("users.yaml:6", "may be incomplete", "# END crosswind");
+
+    Set<String> sourceNames = new HashSet<>();
+    var users = new UserDirectory(Files.writeString(file, text + "_open\r\n"), () -> sourceNames);
+    sourceNames.add("crm");
+
+    assertThat(users.getUser("a").grants()).containsExactly(Grant.parse("invoices_open"));
+    writeUser(new User("added", false, List.of()));
+    assertThat(users.findAccount("added")).isPresent();
   }
 
   @Test
@@ -218,7 +292,8 @@ class UsersFileTest {
     writeUser(new User("other", false, List.of()));
     var user = new User("a", false, List.of());
     Path file = writeUser(user);
-    Files.writeString(file, Files.readString(file).replaceFirst("(?s)- name: \"a\".*", ""));
+    Files.writeString(
+        file, Files.readString(file).replaceFirst("(?s)- name: \"a\".*(?=# END)", ""));
 
     assertThat(new UserDirectory(writeUser(user), Set::of).getUser("a").getOwnerKey())
         .isEqualTo("a:1");

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.common.collect.ImmutableMap;
 import io.crosswind.testbed.process.TestbedException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,7 +41,11 @@ public final class ConfigurationFile {
     root.put("security", Map.of("mode", "insecure"));
     root.putAll(cluster.extraConfiguration());
     try {
-      new YAMLMapper().writeValue(file.toFile(), root);
+      // A running node applies only a file with both marker lines.
+      Files.writeString(
+          file,
+          "# BEGIN crosswind\n%s# END crosswind\n"
+              .formatted(new YAMLMapper().writeValueAsString(root)));
     } catch (IOException e) {
       throw new TestbedException("cannot write " + file, e);
     }
