@@ -10,10 +10,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The source's URL is a standby that has replayed more than the standby that was promoted. */
+@Tag("slow")
 class DivergedStandbyTest {
   @TempDir Path directory;
   private TestPostgres oldPrimary;

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The source's administrator changes or locks something that a running query depends on. */
+@Tag("slow")
 class SourceChangeTest {
   private static final String REPLACE_COLUMN_SQL =
       "ALTER TABLE t ADD b int; UPDATE t SET b = a; ALTER TABLE t DROP a CASCADE; ALTER TABLE t RENAME b TO a";

@@ -27,7 +27,10 @@ final class TestGateway implements AutoCloseable {
   final TcpExchange exchange;
 
   TestGateway(ClusterConfig config, long epoch) {
-    this(config, epoch, Path.of("target", "lag-proofs.json"));
+    this(
+        config,
+        epoch,
+        Path.of("target", "lag-proofs-%d.json".formatted(ProcessHandle.current().pid())));
   }
 
   TestGateway(ClusterConfig config, long epoch, Path lagProofFile) {

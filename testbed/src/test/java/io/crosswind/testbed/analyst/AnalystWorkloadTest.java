@@ -16,10 +16,12 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@Tag("slow")
 class AnalystWorkloadTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final int SEED_COUNT = Integer.getInteger("seeds", 4);

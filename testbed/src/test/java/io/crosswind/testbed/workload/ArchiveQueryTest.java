@@ -10,8 +10,10 @@ import io.crosswind.testbed.fleet.FleetSpec;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class ArchiveQueryTest {
   private static final double SCALE = 0.05;
 
