@@ -8,20 +8,37 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.ongres.scram.client.ScramClient;
 import com.ongres.scram.common.ClientFirstMessage;
+import com.ongres.scram.common.Gs2CbindFlag;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.ServerFirstMessage;
 import com.ongres.scram.common.StringPreparation;
 import com.ongres.scram.common.exception.ScramException;
+import com.ongres.scram.common.util.TlsServerEndpoint;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.postgres.AuthenticationPolicy.ChannelBinding;
 import java.io.IOException;
+import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
+import java.security.cert.CertificateEncodingException;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Answers the server's authentication requests: trust, cleartext, MD5 and SCRAM-SHA-256. */
-record Authenticator(ConnectionOptions options, MessageReader reader, MessageWriter writer) {
+/**
+ * Answers the server's authentication requests: trust, cleartext, MD5 and SCRAM-SHA-256 with or
+ * without channel binding. Nothing is sent for a method that the policy excludes.
+ *
+ * @param serverCertificate null without TLS
+ */
+record Authenticator(
+    ConnectionOptions options,
+    @Nullable X509Certificate serverCertificate,
+    MessageReader reader,
+    MessageWriter writer) {
   private static final int OK = 0;
   private static final int CLEARTEXT = 3;
   private static final int MD5 = 5;
@@ -29,6 +46,7 @@ record Authenticator(ConnectionOptions options, MessageReader reader, MessageWri
   private static final int SASL_CONTINUE = 11;
   private static final int SASL_FINAL = 12;
   private static final String SCRAM_MECHANISM = "SCRAM-SHA-256";
+  private static final String BOUND_SCRAM_MECHANISM = "SCRAM-SHA-256-PLUS";
 
   private static final String SCRAM_USER = "*";
   private static final int NONCE_LENGTH = 24;
@@ -57,15 +75,20 @@ record Authenticator(ConnectionOptions options, MessageReader reader, MessageWri
     int method = readRequest();
     switch (method) {
       case OK -> {
+        checkMethod("none", false);
         return;
       }
-      case CLEARTEXT -> sendResponse(writer.startMessage('p').writeString(getPassword()));
+      case CLEARTEXT -> {
+        checkMethod("password", false);
+        sendResponse(writer.startMessage('p').writeString(getPassword()));
+      }
       case MD5 -> {
+        checkMethod("md5", false);
         String secret = hashMd5((getPassword() + options.user()).getBytes(UTF_8));
         String digest = hashMd5(Bytes.concat(secret.getBytes(UTF_8), reader.readRemainingBytes()));
         sendResponse(writer.startMessage('p').writeString("md5" + digest));
       }
-      case SASL -> exchangeScramMessages();
+      case SASL -> exchangeScramMessages(readMechanisms());
       default ->
           throw new QueryException(
               SqlState.FEATURE_NOT_SUPPORTED,
@@ -74,27 +97,87 @@ record Authenticator(ConnectionOptions options, MessageReader reader, MessageWri
     expectRequest(OK);
   }
 
-  private void exchangeScramMessages() throws IOException {
+  private void checkMethod(String method, boolean bindsChannel) {
+    List<String> allowedMethods = options.authentication().allowedMethods();
+    if (allowedMethods != null && !allowedMethods.contains(method)) {
+      throw new QueryException(
+          SqlState.INVALID_PASSWORD,
+          "the server's authentication method is \"%s\", but require_auth allows only %s"
+              .formatted(method, allowedMethods));
+    }
+    if (options.authentication().channelBinding() == ChannelBinding.REQUIRE && !bindsChannel) {
+      throw new QueryException(
+          SqlState.INVALID_PASSWORD,
+          ("channel_binding=require needs scram-sha-256 over TLS with an RSA or ECDSA certificate,"
+                  + " but the server uses \"%s\" without channel binding")
+              .formatted(method));
+    }
+  }
+
+  private List<String> readMechanisms() {
+    List<String> mechanisms = new ArrayList<>();
+    for (String name = reader.readString(); !name.isEmpty(); name = reader.readString()) {
+      mechanisms.add(name);
+    }
+    return mechanisms;
+  }
+
+  /** Returns null if this client does not bind the channel. */
+  private byte @Nullable [] hashCertificate() throws IOException {
+    if (serverCertificate == null
+        || options.authentication().channelBinding() == ChannelBinding.DISABLE) {
+      return null;
+    }
+    try {
+      return TlsServerEndpoint.getChannelBindingHash(serverCertificate);
+    } catch (NoSuchAlgorithmException _) {
+      // RFC 5929 defines no binding for a signature without a hash function, such as Ed25519.
+      return null;
+    } catch (CertificateEncodingException failure) {
+      throw new IOException("cannot encode the server's certificate", failure);
+    }
+  }
+
+  private void exchangeScramMessages(List<String> mechanisms) throws IOException {
+    byte[] certificateHash = hashCertificate();
+    boolean bindsChannel = certificateHash != null && mechanisms.contains(BOUND_SCRAM_MECHANISM);
+    String mechanism = bindsChannel ? BOUND_SCRAM_MECHANISM : SCRAM_MECHANISM;
+    if (!mechanisms.contains(mechanism)) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the SASL mechanisms %s are not supported; use scram-sha-256".formatted(mechanisms));
+    }
+    checkMethod("scram-sha-256", bindsChannel);
     String password = getPassword();
     String nonce = ScramFunctions.nonce(NONCE_LENGTH, RANDOM);
+    // By CLIENT_YES_SERVER_NOT, a server detects that its offer of channel binding was removed.
+    Gs2CbindFlag flag =
+        bindsChannel
+            ? Gs2CbindFlag.CHANNEL_BINDING_REQUIRED
+            : certificateHash != null
+                ? Gs2CbindFlag.CLIENT_YES_SERVER_NOT
+                : Gs2CbindFlag.CLIENT_NOT;
+    String bindingType = bindsChannel ? TlsServerEndpoint.TLS_SERVER_END_POINT : null;
     try {
-      byte[] first = new ClientFirstMessage(SCRAM_USER, nonce).toString().getBytes(UTF_8);
+      byte[] first =
+          new ClientFirstMessage(flag, bindingType, null, SCRAM_USER, nonce)
+              .toString()
+              .getBytes(UTF_8);
       sendResponse(
-          writer
-              .startMessage('p')
-              .writeString(SCRAM_MECHANISM)
-              .writeInt(first.length)
-              .writeBytes(first));
+          writer.startMessage('p').writeString(mechanism).writeInt(first.length).writeBytes(first));
       expectRequest(SASL_CONTINUE);
       String challenge = new String(reader.readRemainingBytes(), UTF_8);
       ServerFirstMessage parsed = ServerFirstMessage.parseFrom(challenge, nonce);
       ScramClient client =
           ScramClient.builder()
-              .advertisedMechanisms(List.of(SCRAM_MECHANISM))
+              .advertisedMechanisms(List.of(mechanism))
               .username(SCRAM_USER)
               .saltedPassword(
                   SALTED_PASSWORDS.get(
                       new Derivation(password, parsed.getSalt(), parsed.getIterationCount())))
+              .channelBinding(
+                  certificateHash == null ? null : TlsServerEndpoint.TLS_SERVER_END_POINT,
+                  certificateHash)
               .nonceSupplier(() -> nonce)
               .build();
       // The client is created late, because it needs the salt. This call only advances its state.

@@ -14,7 +14,17 @@ public record ConnectionOptions(
     String database,
     String user,
     @Nullable String password,
-    Map<String, String> parameters) {
+    Map<String, String> parameters,
+    AuthenticationPolicy authentication) {
+
+  public ConnectionOptions(
+      Endpoint endpoint,
+      String database,
+      String user,
+      @Nullable String password,
+      Map<String, String> parameters) {
+    this(endpoint, database, user, password, parameters, AuthenticationPolicy.DEFAULT);
+  }
 
   boolean prefersTls() {
     return endpoint instanceof Endpoint.Tcp tcp && tcp.tlsMode() == Endpoint.TlsMode.PREFER;
@@ -28,7 +38,8 @@ public record ConnectionOptions(
         database,
         user,
         password,
-        parameters);
+        parameters,
+        authentication);
   }
 
   /** Omits the password. */

@@ -271,7 +271,7 @@ public final class PostgresConnection implements AutoCloseable {
     options.parameters().forEach((name, value) -> writer.writeString(name).writeString(value));
     writer.writeString("client_encoding").writeString("UTF8").writeByte(0).finishMessage();
     writer.flush();
-    new Authenticator(options, reader, writer).authenticateUser();
+    new Authenticator(options, transport.serverCertificate(), reader, writer).authenticateUser();
     receivePipeline(List.of());
     transport.setReadTimeout(0);
   }

@@ -10,15 +10,22 @@ import java.net.Socket;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
+import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLSocket;
 import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The byte streams of a connection.
  *
  * @param socket the socket below TLS, whose {@code close} never waits for a writer or the peer
+ * @param serverCertificate null without TLS
  */
-record Transport(InputStream input, OutputStream output, Closeable socket, boolean isEncrypted) {
+record Transport(
+    InputStream input,
+    OutputStream output,
+    Closeable socket,
+    @Nullable X509Certificate serverCertificate) {
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final int KEEPALIVE_IDLE_SECONDS = 30;
   private static final int KEEPALIVE_INTERVAL_SECONDS = 3;
@@ -31,9 +38,13 @@ record Transport(InputStream input, OutputStream output, Closeable socket, boole
       case Endpoint.UnixSocket unix -> {
         SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(unix.socketFile()));
         yield new Transport(
-            Channels.newInputStream(channel), Channels.newOutputStream(channel), channel, false);
+            Channels.newInputStream(channel), Channels.newOutputStream(channel), channel, null);
       }
     };
+  }
+
+  boolean isEncrypted() {
+    return serverCertificate != null;
   }
 
   /** Sets the timeout of each read over TCP; 0 disables it. */
@@ -55,7 +66,12 @@ record Transport(InputStream input, OutputStream output, Closeable socket, boole
           new InetSocketAddress(endpoint.host(), endpoint.port()), CONNECT_TIMEOUT_MILLIS);
       Socket stream = negotiateTls(socket, endpoint);
       return new Transport(
-          stream.getInputStream(), stream.getOutputStream(), socket, stream instanceof SSLSocket);
+          stream.getInputStream(),
+          stream.getOutputStream(),
+          socket,
+          stream instanceof SSLSocket tlsSocket
+              ? (X509Certificate) tlsSocket.getSession().getPeerCertificates()[0]
+              : null);
     } catch (IOException | RuntimeException failure) {
       socket.close();
       throw failure;

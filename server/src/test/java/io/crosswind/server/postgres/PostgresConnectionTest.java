@@ -2,6 +2,7 @@ package io.crosswind.server.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -10,9 +11,17 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.TestBatches;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.TestConfigs;
+import io.crosswind.server.postgres.AuthenticationPolicy.ChannelBinding;
+import io.crosswind.server.source.postgresql.PostgresDriver;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -21,10 +30,13 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PostgresConnectionTest {
   private static TestPostgres server;
@@ -49,14 +61,7 @@ class PostgresConnectionTest {
         hostnossl all postgres 127.0.0.1/32 trust
         host all reader 127.0.0.1/32 trust
         """);
-    String command =
-        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout server.key -out server.crt";
-    assertThat(
-            new ProcessBuilder(Splitter.on(' ').splitToList(command))
-                .directory(data.toFile())
-                .start()
-                .waitFor())
-        .isZero();
+    createCertificate(data);
     Files.setPosixFilePermissions(
         data.resolve("server.key"), PosixFilePermissions.fromString("rw-------"));
     Files.setOwner(data.resolve("server.key"), Files.getOwner(data));
@@ -64,6 +69,17 @@ class PostgresConnectionTest {
     server.executeScript("postgres", "SELECT pg_reload_conf()");
     TestPostgres.waitUntil(
         () -> server.queryLong("SELECT current_setting('ssl')::boolean::int") == 1);
+  }
+
+  private static void createCertificate(Path directory) throws Exception {
+    String command =
+        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout server.key -out server.crt";
+    assertThat(
+            new ProcessBuilder(Splitter.on(' ').splitToList(command))
+                .directory(directory.toFile())
+                .start()
+                .waitFor())
+        .isZero();
   }
 
   @AfterAll
@@ -125,6 +141,84 @@ class PostgresConnectionTest {
             new Endpoint.Tcp("localhost", port, Endpoint.TlsMode.VERIFY_FULL, null))) {
       assertThatThrownBy(() -> openConnection(endpoint, "reader", null))
           .hasMessageContaining("TLS handshake failed");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+          scram,  sslmode=require&channel_binding=require,
+          scram,  sslmode=require&channel_binding=disable,
+          scram,  sslmode=disable&channel_binding=require, channel_binding=require needs
+          clear,  sslmode=prefer&channel_binding=require,  uses "password" without channel binding
+          digest, sslmode=require&channel_binding=require, uses "md5" without channel binding
+          reader, sslmode=require&channel_binding=require, uses "none" without channel binding
+          scram,  require_auth=scram-sha-256,
+          clear,  require_auth=scram-sha-256,              method is "password"
+          digest, 'require_auth=md5,none',
+          reader, 'require_auth=md5,none',
+          scram,  'require_auth=md5,none',                 method is "scram-sha-256"
+          reader, 'require_auth=!password,!md5',
+          digest, 'require_auth=!password,!md5',           method is "md5"
+          reader, require_auth=!none,                      method is "none"
+          scram,  sslmode=verify-ca,                       verify-ca requires sslrootcert=FILE
+          scram,  'require_auth=md5,!none',                must negate all of its methods or none
+          scram,  require_auth=scram,                      each method of require_auth must be
+          scram,  channel_binding=on,                      channel_binding must be one of
+          """)
+  void urlRestrictsAuthentication(
+      String user, String parameters, String expectedError, @TempDir Path directory) {
+    String sources =
+        "sources: [{name: s, region: r0, url: 'postgresql://%s@127.0.0.1:%d/postgres?%s', password_env: P}]\n"
+            .formatted(user, server.getPort(), parameters);
+    ThrowingCallable login =
+        () -> {
+          ClusterConfig config = TestConfigs.createConfig(directory, 1, sources);
+          new PostgresDriver(_ -> "sécret")
+              .inspectServer(
+                  config.sources().getFirst().servers().getFirst(), config.security(), _ -> true);
+        };
+    if (expectedError == null) {
+      assertThatCode(login).doesNotThrowAnyException();
+    } else {
+      assertThatThrownBy(login).hasMessageContaining(expectedError);
+    }
+  }
+
+  /** The client is given another certificate than the server's, as behind a TLS proxy. */
+  @Test
+  void bindsTheChannelUnlessThatIsDisabled(@TempDir Path directory) throws Exception {
+    createCertificate(directory);
+    X509Certificate otherCertificate;
+    try (InputStream input = Files.newInputStream(directory.resolve("server.crt"))) {
+      otherCertificate =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+    }
+    assertThatThrownBy(() -> authenticateWith(otherCertificate, ChannelBinding.PREFER))
+        .hasMessageContaining("SCRAM channel binding check failed");
+    authenticateWith(otherCertificate, ChannelBinding.DISABLE);
+  }
+
+  private static void authenticateWith(X509Certificate certificate, ChannelBinding channelBinding)
+      throws IOException {
+    var endpoint = new Endpoint.Tcp("127.0.0.1", server.getPort(), Endpoint.TlsMode.REQUIRE, null);
+    var options =
+        new ConnectionOptions(
+            endpoint,
+            "postgres",
+            "scram",
+            "sécret",
+            Map.of(),
+            new AuthenticationPolicy(channelBinding, null));
+    Transport transport = Transport.open(endpoint);
+    try (var _ = transport.socket()) {
+      var writer = new MessageWriter(transport.output());
+      writer.startUntypedMessage().writeInt(3 << 16).writeString("user").writeString("scram");
+      writer.writeString("database").writeString("postgres").writeByte(0).finishMessage();
+      writer.flush();
+      new Authenticator(options, certificate, new MessageReader(transport.input()), writer)
+          .authenticateUser();
     }
   }
 

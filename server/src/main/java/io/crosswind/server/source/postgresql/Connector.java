@@ -6,6 +6,8 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.config.SourceUrl;
+import io.crosswind.server.postgres.AuthenticationPolicy;
+import io.crosswind.server.postgres.AuthenticationPolicy.ChannelBinding;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.ConnectionOptions;
@@ -161,6 +163,17 @@ record Connector(
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
           "sslrootcert=system requires sslmode=verify-full, got " + url.sslMode());
     }
+    // Without a host name check, the JDK's trust store would accept any public certificate.
+    if (rootCertificate == null && chooseTlsMode() == Endpoint.TlsMode.VERIFY_CA) {
+      throw new QueryException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          "sslmode=verify-ca requires sslrootcert=FILE; name the server's certificate authority, or"
+              + " use sslmode=verify-full");
+    }
+    var authentication =
+        new AuthenticationPolicy(
+            ChannelBinding.valueOf(url.channelBinding().toUpperCase(Locale.ROOT)),
+            url.allowedAuthMethods());
     var endpoint =
         new Endpoint.Tcp(
             url.host(),
@@ -171,7 +184,8 @@ record Connector(
                 : Path.of(rootCertificate));
     try {
       return PostgresConnection.open(
-          new ConnectionOptions(endpoint, url.database(), url.user(), readPassword(), parameters));
+          new ConnectionOptions(
+              endpoint, url.database(), url.user(), readPassword(), parameters, authentication));
     } catch (QueryException failure) {
       if (failure.getError().message().contains("unsupported startup parameter")) {
         throw createPoolerError(failure.getError().message());
