@@ -34,7 +34,8 @@ run_in_background() {
   (trap - INT QUIT && "$@") &
 }
 
-# Prints the end of each failed phase's log, then all results. Fails unless every phase has passed.
+# Prints the end of each failed phase's log and its failed tests, then all results. Fails unless
+# every phase has passed.
 report_phases() {
   local name exit_code seconds verdict summary='' failure_count=0
   wait
@@ -46,6 +47,7 @@ report_phases() {
       failure_count=$((failure_count + 1))
       echo "===== Phase $name failed. Its log ends with:"
       tail --lines 80 "$log_directory/$name.log" | cut --characters -400 || true
+      grep --text --extended-regexp '^\[ERROR\] io\..* <<< (FAILURE|ERROR)!' "$log_directory/$name.log" | sort --unique || true
     fi
     summary+=$(printf 'Phase %-14s %5d s  %s' "$name" "$seconds" "$verdict")$'\n'
   done
