@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reports what a new cluster would find at the configured servers. */
 public final class SourceChecker {
@@ -36,7 +37,11 @@ public final class SourceChecker {
 
   /** {@code violations} are rows outside the declared values. */
   private record Inspection(
-      SourceState state, List<String> errors, List<String> warnings, List<String> violations) {}
+      SourceState state,
+      List<String> errors,
+      List<String> warnings,
+      List<String> violations,
+      SchemaReader.@Nullable ServerCapacity capacity) {}
 
   public SourceChecker(SourceDriver driver, ClusterConfig config, CheckReport report) {
     this.config = config;
@@ -57,6 +62,8 @@ public final class SourceChecker {
           requireNonNull(states.get(server.source())),
           catalog);
     }
+    BudgetChecker.reportBudgets(
+        config.listServers(), name -> requireNonNull(results.get(name)).capacity(), report);
     Map<String, List<SourceTable>> groups = new LinkedHashMap<>();
     for (TableConfig table : config.tables()) {
       var name = new TableName("public", table.name());
@@ -100,14 +107,16 @@ public final class SourceChecker {
                 state,
                 reader.listErrors(),
                 reader.listWarnings(),
-                scanUnprovenPartitions(reader, state));
+                scanUnprovenPartitions(reader, state),
+                reader.readCapacity());
           });
     } catch (QueryException failure) {
       return new Inspection(
           SourceState.create(null, TableBindings.EMPTY, List.of(), failure.getError(), List.of()),
           List.of(),
           List.of(),
-          List.of());
+          List.of(),
+          null);
     }
   }
 

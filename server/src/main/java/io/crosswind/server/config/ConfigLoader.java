@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads and validates the configuration file. */
 public final class ConfigLoader {
   private static final int DEFAULT_VOTER_COUNT = 3;
-  private static final int DEFAULT_MAX_CONNECTIONS = 20;
   private static final long MAX_DURATION = Integer.MAX_VALUE;
   private static final Pattern LABEL_PATTERN = Pattern.compile("\\w[\\w.-]{0,62}");
   private static final Pattern RESERVED_SCHEMA_PATTERN =
@@ -156,7 +155,7 @@ public final class ConfigLoader {
         server
             .findValue("max_connections")
             .map(value -> value.asInt(2, 10_000))
-            .orElse(primary == null ? DEFAULT_MAX_CONNECTIONS : primary.maxConnections()));
+            .orElse(primary == null ? null : primary.maxConnections()));
   }
 
   private TableConfig parseTable(YamlValue table) {

@@ -1,6 +1,7 @@
 package io.crosswind.server.config;
 
 import java.nio.file.Path;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param passwordEnv the environment variable that holds the password
  * @param passwordFile the file that holds the password, instead of {@code passwordEnv}
- * @param maxConnections the limit over the whole cluster
+ * @param maxConnections the limit for the server instance, over the whole cluster and all its
+ *     databases; null for the default
  */
 public record ServerConfig(
     String name,
@@ -18,4 +20,14 @@ public record ServerConfig(
     SourceUrl url,
     @Nullable String passwordEnv,
     @Nullable Path passwordFile,
-    int maxConnections) {}
+    @Nullable Integer maxConnections) {
+  public ServerConfig withMaxConnections(@Nullable Integer newMaxConnections) {
+    return new ServerConfig(
+        name, source, region, isReplica, url, passwordEnv, passwordFile, newMaxConnections);
+  }
+
+  /** Returns a text that is equal for the URLs that spell one host and port alike. */
+  public String formatEndpoint() {
+    return url.host().toLowerCase(Locale.ROOT) + ":" + url.port();
+  }
+}

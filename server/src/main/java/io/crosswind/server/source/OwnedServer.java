@@ -9,6 +9,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.config.ServerConfig;
+import io.crosswind.server.scheduling.ConnectionBudget;
 import io.crosswind.server.scheduling.DrainRate;
 import io.crosswind.server.scheduling.SlotScheduler;
 import java.time.Duration;
@@ -19,8 +20,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -49,15 +52,16 @@ final class OwnedServer implements AutoCloseable {
   /** The round trips of two control connections with TLS and SCRAM. */
   private static final int CONNECT_ROUND_TRIP_COUNT = 20;
 
-  /** A session with this limit leaves a connection for a takeover, and can raise its limit. */
+  /** A previous role keeps its session only if that leaves this many connections to the new one. */
   private static final int MIN_SUCCESSOR_CONNECTION_COUNT = 8;
 
-  /** The server's previous role, whose connections count toward {@code max_connections}. */
-  private record Predecessor(OwnedServer server, int connectionCount) {}
+  /** A session that the connection budget has refused costs the server a login for each attempt. */
+  private static final Duration MAX_BUDGET_RETRY_DELAY = Duration.ofSeconds(30);
 
   private volatile ServerConfig config;
+  private volatile ConnectionBudget.Settings budgetSettings;
   private final long epoch;
-  private final Function<ServerConfig, ServerSession> connector;
+  private final BiFunction<ServerConfig, ConnectionBudget.Settings, ServerSession> connector;
   private final LoginStallDetector stallDetector;
   private final LagTracker lagTracker;
   private final DoubleSupplier maxLagSeconds;
@@ -77,7 +81,11 @@ final class OwnedServer implements AutoCloseable {
       new AtomicReference<>(new CompletableFuture<>());
 
   private final AtomicInteger leaseCount = new AtomicInteger();
-  private volatile @Nullable Predecessor predecessor;
+  private final AtomicBoolean hasNewLease = new AtomicBoolean();
+  private final Sleeper supervisorSleeper = new Sleeper();
+
+  /** The server under its previous role, while that finishes its leases. */
+  private volatile @Nullable OwnedServer predecessor;
 
   /** Whether this object has been replaced, and closes with its last lease or its session. */
   private volatile boolean isDraining;
@@ -94,14 +102,15 @@ final class OwnedServer implements AutoCloseable {
 
   OwnedServer(
       ServerConfig config,
+      ConnectionBudget.Settings budgetSettings,
       long epoch,
-      Function<ServerConfig, ServerSession> connector,
+      BiFunction<ServerConfig, ConnectionBudget.Settings, ServerSession> connector,
       LoginStallDetector stallDetector,
       LagTracker lagTracker,
       DoubleSupplier maxLagSeconds) {
     this.config = config;
+    this.budgetSettings = budgetSettings;
     this.epoch = epoch;
-
     this.connector = connector;
     this.stallDetector = stallDetector;
     disk = new ServerDisk(config.name(), this::readStorage, shutdown);
@@ -122,29 +131,17 @@ final class OwnedServer implements AutoCloseable {
   /**
    * Returns false if {@code newConfig} needs a new session, so that this object must be replaced.
    */
-  synchronized boolean tryApplyConfig(ServerConfig newConfig) {
-    ServerConfig oldConfig = config;
-    int maxConnections = Math.max(oldConfig.maxConnections(), newConfig.maxConnections());
-    if (!newConfig.equals(replaceMaxConnections(oldConfig, maxConnections))) {
+  boolean tryApplyConfig(ServerConfig newConfig, ConnectionBudget.Settings newSettings) {
+    if (!newConfig.equals(config.withMaxConnections(newConfig.maxConnections()))) {
       return false;
     }
     config = newConfig;
-    return maxConnections == oldConfig.maxConnections()
-        || findSession()
-            .filter(opened -> opened.tryRaiseMaxConnections(getAvailableConnectionCount()))
-            .isPresent();
-  }
-
-  private static ServerConfig replaceMaxConnections(ServerConfig server, int maxConnections) {
-    return new ServerConfig(
-        server.name(),
-        server.source(),
-        server.region(),
-        server.isReplica(),
-        server.url(),
-        server.passwordEnv(),
-        server.passwordFile(),
-        maxConnections);
+    if (!newSettings.equals(budgetSettings)) {
+      budgetSettings = newSettings;
+      isAttemptRequested = true;
+      supervisorSleeper.wakeUp();
+    }
+    return true;
   }
 
   /**
@@ -163,13 +160,14 @@ final class OwnedServer implements AutoCloseable {
       return false;
     }
     int connectionCount = previousSession.get().shrinkConnectionLimit();
-    if (config.maxConnections() - connectionCount < MIN_SUCCESSOR_CONNECTION_COUNT) {
+    if (budgetSettings.getMaxSessionConnections() - connectionCount
+        < MIN_SUCCESSOR_CONNECTION_COUNT) {
       return false;
     }
     previous.isDraining = true;
     previousSession.get().startWatchdog(config.url().user());
     previousSession.get().onClose(previous::close);
-    predecessor = new Predecessor(previous, connectionCount);
+    predecessor = previous;
     return true;
   }
 
@@ -178,31 +176,22 @@ final class OwnedServer implements AutoCloseable {
   }
 
   void addLease() {
-    leaseCount.incrementAndGet();
+    hasNewLease.set(true);
+    if (leaseCount.incrementAndGet() == 1) {
+      supervisorSleeper.wakeUp();
+    }
   }
 
   void removeLease() {
     leaseCount.decrementAndGet();
   }
 
-  private Optional<Predecessor> findPredecessor() {
-    return Optional.ofNullable(predecessor);
-  }
-
-  private int getAvailableConnectionCount() {
-    return config.maxConnections() - findPredecessor().map(Predecessor::connectionCount).orElse(0);
+  private Optional<OwnedServer> findPredecessor() {
+    return Optional.ofNullable(predecessor).filter(OwnedServer::isDraining);
   }
 
   private void closePredecessor() {
-    findPredecessor().ifPresent(found -> found.server().close());
-  }
-
-  /** Synchronized with {@link #tryApplyConfig}, so that neither misses the other's raise. */
-  private synchronized void reclaimConnections(ServerSession opened) {
-    if (findPredecessor().filter(found -> !found.server().isDraining()).isPresent()) {
-      var _ = opened.tryRaiseMaxConnections(config.maxConnections());
-      predecessor = null;
-    }
+    findPredecessor().ifPresent(OwnedServer::close);
   }
 
   long getEpoch() {
@@ -409,8 +398,7 @@ final class OwnedServer implements AutoCloseable {
       isAttemptRequested = false;
       wasAttemptRejected = false;
       CompletableFuture<ServerSession> attempt = nextAttempt.getAndSet(new CompletableFuture<>());
-      try (ServerSession opened =
-              connector.apply(replaceMaxConnections(config, getAvailableConnectionCount()));
+      try (ServerSession opened = connector.apply(config, budgetSettings);
           var _ = shutdown.onCancel(opened::close)) {
         LOGGER.info("connected to server {} at epoch {}", config.name(), epoch);
         delay = MIN_RECONNECT_DELAY;
@@ -426,10 +414,12 @@ final class OwnedServer implements AutoCloseable {
           LOGGER.warn("server {} is unreachable: {}", config.name(), error.message());
         }
         publishFailure(error.message());
+        boolean isOverBudget = error.sqlState().equals(SqlState.CONFIGURATION_LIMIT_EXCEEDED);
         // Classes 28 and 3D are a rejected login and an unknown database.
         // A fenced gateway has reached the server, and a retry will use its successor.
         isOutageLasting =
-            error.sqlState().matches("(28|3D).*")
+            isOverBudget
+                || error.sqlState().matches("(28|3D).*")
                 || (error.cause() != QueryError.Cause.NO_REACHABLE_SERVER
                     && System.nanoTime() - outageStartNanos > LASTING_OUTAGE.toNanos());
         wasAttemptRejected = !error.sqlState().startsWith("08");
@@ -438,7 +428,11 @@ final class OwnedServer implements AutoCloseable {
         }
         attempt.completeExceptionally(failure);
         awaitNextAttempt(delay);
-        delay = Collections.min(List.of(delay.multipliedBy(2), MAX_RECONNECT_DELAY));
+        delay =
+            Collections.min(
+                List.of(
+                    delay.multipliedBy(2),
+                    isOverBudget ? MAX_BUDGET_RETRY_DELAY : MAX_RECONNECT_DELAY));
       }
     }
     publishFailure("the server's gateway has changed");
@@ -474,17 +468,20 @@ final class OwnedServer implements AutoCloseable {
 
   /** Returns once {@code opened} has closed. */
   private void superviseSession(ServerSession opened) {
-    var sleeper = new Sleeper();
-    opened.onClose(sleeper::wakeUp);
+    opened.onClose(supervisorSleeper::wakeUp);
     while (opened.findFailure().isEmpty()) {
-      sleeper.sleep(
-          scheduler.getRunningCount() + scheduler.getQueuedCount() > 0
+      supervisorSleeper.sleep(
+          leaseCount.get() + scheduler.getRunningCount() + scheduler.getQueuedCount() > 0
               ? POLL_INTERVAL
               : IDLE_POLL_INTERVAL);
       if (isDraining && leaseCount.get() == 0) {
         close();
       }
-      reclaimConnections(opened);
+      predecessor = findPredecessor().orElse(null);
+      opened.updateBudgetSettings(budgetSettings);
+      if (hasNewLease.getAndSet(false) || leaseCount.get() > 0) {
+        opened.recordDemand(scheduler.getRunningCount() + scheduler.getQueuedCount());
+      }
       updateLimits(opened);
     }
     // A gateway that has fenced this session cannot terminate those of another role.

@@ -10,6 +10,9 @@ public interface SchemaReader {
   /** Values that change whenever the definitions or the statistics of the tables do. */
   record SchemaDigest(String definitions, String statistics) {}
 
+  /** What decides a server's connection budget. {@code maxConnections} is the server's own. */
+  record ServerCapacity(ServerInstance instance, int maxConnections, boolean canShareSnapshots) {}
+
   /** {@code trustsStatistics} takes the catalog's table sizes as they are. */
   SchemaDigest readDigest(boolean trustsStatistics);
 
@@ -34,4 +37,6 @@ public interface SchemaReader {
 
   /** Returns one sentence for each privilege or setting that an operator should know about. */
   List<String> listWarnings();
+
+  ServerCapacity readCapacity();
 }

@@ -6,6 +6,7 @@ import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.query.SnapshotReport;
+import io.crosswind.server.scheduling.ConnectionBudget;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -118,11 +119,17 @@ public interface ServerSession extends AutoCloseable {
   /** Returns the time since the server last answered. */
   long getSilenceNanos();
 
-  /** Returns how many connections are available to statements. */
+  /** Returns how many connections are available to statements now. */
   int getConnectionLimit();
 
-  /** Returns false if only a new session can make use of the higher {@code maxConnections}. */
-  boolean tryRaiseMaxConnections(int maxConnections);
+  /** Does not block. The connection limit follows within a few round trips. */
+  void updateBudgetSettings(ConnectionBudget.Settings settings);
+
+  /**
+   * Notes that queries use the server, with {@code statementCount} statements running or queued.
+   * Without such calls, the session returns what it has borrowed and releases idle connections.
+   */
+  void recordDemand(int statementCount);
 
   /**
    * Lowers the connection limit to those in use and a few spares, and closes the others. Returns

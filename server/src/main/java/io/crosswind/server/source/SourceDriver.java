@@ -3,6 +3,7 @@ package io.crosswind.server.source;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.config.ServerConfig;
+import io.crosswind.server.scheduling.ConnectionBudget;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.Function;
@@ -12,18 +13,24 @@ public interface SourceDriver {
   /**
    * A gateway's claim to a server.
    *
+   * @param clusterId identifies the cluster, whose sessions share each server's connection budget
    * @param nodeKey identifies this node and its cluster
    * @param clusterNodeKeys the keys of all nodes of the cluster
    * @param epoch higher for each new gateway of the server
    */
-  record Ownership(String nodeKey, Set<String> clusterNodeKeys, long epoch) {}
+  record Ownership(long clusterId, String nodeKey, Set<String> clusterNodeKeys, long epoch) {}
 
   /**
    * Ends the sessions of the server's earlier gateways and connects. Fails if a gateway with a
-   * higher epoch is connected.
+   * higher epoch is connected, and with SQLSTATE 53400 if the server's connection budget cannot
+   * serve another session.
    */
   ServerSession openSession(
-      ServerConfig server, SecurityConfig security, Ownership ownership, SpoolFactory spoolFactory);
+      ServerConfig server,
+      SecurityConfig security,
+      Ownership ownership,
+      ConnectionBudget.Settings budgetSettings,
+      SpoolFactory spoolFactory);
 
   /**
    * Returns whether the server answers on a new connection, with {@code timeout} for each round

@@ -13,6 +13,7 @@ import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.scheduling.ConnectionBudget;
 import io.crosswind.server.scheduling.QueuedWork;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -253,12 +254,21 @@ public final class SourceGateway implements AutoCloseable {
         localNodeKey = key;
       }
     }
+    Map<String, ConnectionBudget.Settings> settingsByEndpoint =
+        config.listServers().stream()
+            .collect(
+                Collectors.toMap(
+                    ServerConfig::formatEndpoint,
+                    server -> new ConnectionBudget.Settings(1, server.maxConnections()),
+                    ConnectionBudget.Settings::merge));
     Set<String> ownedNames = new HashSet<>();
     for (ServerConfig server : config.listServers()) {
       OwnedServer current = servers.get(server.name());
       Optional<String> gateway = membership.findGateway(server.name());
       if (gateway.map(membership.getLocalNode()::equals).orElse(current != null)) {
         ownedNames.add(server.name());
+        ConnectionBudget.Settings settings =
+            requireNonNull(settingsByEndpoint.get(server.formatEndpoint()));
         long epoch =
             current != null && gateway.isEmpty()
                 ? current.getEpoch()
@@ -266,8 +276,8 @@ public final class SourceGateway implements AutoCloseable {
         if (current == null
             || !localNodeKey.equals(previousNodeKey)
             || current.getEpoch() != epoch
-            || !current.tryApplyConfig(server)) {
-          replaceServer(server, epoch);
+            || !current.tryApplyConfig(server, settings)) {
+          replaceServer(server, settings, epoch);
         }
       }
     }
@@ -278,17 +288,20 @@ public final class SourceGateway implements AutoCloseable {
     }
   }
 
-  private void replaceServer(ServerConfig server, long epoch) {
+  private void replaceServer(ServerConfig server, ConnectionBudget.Settings settings, long epoch) {
+    long clusterId = membership.getLogId();
     String nodeKey = localNodeKey;
     var owned =
         new OwnedServer(
             server,
+            settings,
             epoch,
-            currentServer ->
+            (currentServer, currentSettings) ->
                 driver.openSession(
                     currentServer,
                     config.security(),
-                    new SourceDriver.Ownership(nodeKey, Set.copyOf(nodeKeys), epoch),
+                    new SourceDriver.Ownership(clusterId, nodeKey, Set.copyOf(nodeKeys), epoch),
+                    currentSettings,
                     spoolFactory),
             new LoginStallDetector(
                 timeout -> driver.pingServer(server, timeout),

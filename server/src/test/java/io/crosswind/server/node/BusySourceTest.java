@@ -15,7 +15,7 @@ class BusySourceTest {
   void schemaIsImportedWhileLongStatementsHoldEverySlot() throws Exception {
     try (TestCluster cluster =
         TestCluster.startWithConfig(text ->
-            text.replace("/sales'", "/sales', max_connections: 11")
+            text.replace("/sales'", "/sales', max_connections: 16")
                 .replace("limits: {", "limits: {max_queue_ms: 2000000000, "))) {
       List<Connection> connections = new ArrayList<>();
       for (int index = 0; index < 10; index++) {
@@ -47,7 +47,7 @@ class BusySourceTest {
 
     try (TestCluster cluster =
             TestCluster.startWithConfig(text ->
-                text.replace("/sales'", "/sales', max_connections: 2")
+                text.replace("/sales'", "/sales', max_connections: 4")
                     .replace("views:", table + "views:"));
         Connection lookup = cluster.connect(0, "root", "options=-c statement_timeout=30s")) {
       for (String source : List.of("crm", "sales")) {

@@ -42,7 +42,7 @@ class DashboardBurstTest {
   static void startCluster() throws IOException {
     cluster =
         TestCluster.startWithConfig(
-            config -> config.replace("/sales'}", "/sales', max_connections: 4}"));
+            config -> config.replace("/sales'}", "/sales', max_connections: 7}"));
     cluster.getSource().executeScript("sales", RECEIPTS);
     cluster
         .getSource()

@@ -69,8 +69,8 @@ class LateBindingTest {
                     "sources:\n",
                     """
                     sources:
-                      - {name: s, region: r0, max_connections: 5, url: 'postgresql://reader@127.0.0.1:%d/postgres',
-                         replicas: [{name: copy, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres'}]}
+                      - {name: s, region: r0, max_connections: 12, url: 'postgresql://reader@127.0.0.1:%d/postgres',
+                         replicas: [{name: copy, region: r0, max_connections: 5, url: 'postgresql://reader@127.0.0.1:%d/postgres'}]}
                     """
                         .formatted(cluster.getSource().getPort(), standby.getPort()));
     cluster.waitForGateways();

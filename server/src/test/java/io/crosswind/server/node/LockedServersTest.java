@@ -96,7 +96,11 @@ class LockedServersTest {
       cluster.updateConfig(
           0,
           text ->
-              text.replace("sources:\n", sourcesText.replace("connections: 9", "connections: 8")));
+              text.replace(
+                  "sources:\n",
+                  sourcesText.replace(
+                      "/postgres', max_connections: 9",
+                      "/postgres?sslmode=disable', max_connections: 9")));
       await()
           .atMost(TIMEOUT)
           .until(() -> primary.queryLong(WAITERS_SQL + " AND pid = " + backendPid) == 0);

@@ -46,7 +46,7 @@ class OpenOverloadBugsTest {
   void lookupBehindUnderestimatedStatementsIsRefusedOrAnsweredInTime() throws Exception {
     try (TestCluster cluster =
         TestCluster.startWithConfig(
-            config -> config.replace("/sales'}", "/sales', max_connections: 4}"))) {
+            config -> config.replace("/sales'}", "/sales', max_connections: 7}"))) {
       for (int index = 0; index < 20; index++) {
         String user = "user" + index;
         Thread.startVirtualThread(
@@ -165,7 +165,7 @@ class OpenOverloadBugsTest {
       var branches = new StringJoiner(" UNION ALL ");
       for (int index = 0; index < 60; index++) {
         sources.append(
-            "  - {name: s%d, region: r%d, max_connections: 4, url: 'postgresql://reader@127.0.0.1:%d/postgres'}\n"
+            "  - {name: s%d, region: r%d, max_connections: 241, url: 'postgresql://reader@127.0.0.1:%d/postgres'}\n"
                 .formatted(index, index % 2, server.getPort()));
         branches.add("TABLE s%d.parcels".formatted(index));
       }

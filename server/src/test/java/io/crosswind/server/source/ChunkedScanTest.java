@@ -13,6 +13,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
+import io.crosswind.server.scheduling.ConnectionBudget;
 import io.crosswind.server.scheduling.ReadSample;
 import io.crosswind.server.source.postgresql.PostgresDriver;
 import java.io.IOException;
@@ -168,7 +169,8 @@ class ChunkedScanTest {
         driver.openSession(
             config.listServers().getFirst(),
             config.security(),
-            new SourceDriver.Ownership("other", Set.of("other"), 1),
+            new SourceDriver.Ownership(0, "other", Set.of("other"), 1),
+            new ConnectionBudget.Settings(1, null),
             TestGateway.createSpoolFactory())) {
       return session
           .readStorage(

@@ -84,7 +84,7 @@ class OpenSourceBugsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5, 8})
+  @ValueSource(ints = {4, 5, 8})
   void rotatesTransactionsUnderOverlappingQueries(int maxConnections) throws IOException {
     assertThat(measureTransactionAgeSeconds(maxConnections)).isLessThan(10);
   }
@@ -92,7 +92,7 @@ class OpenSourceBugsTest {
   @Test
   @ExpectedToFail(value = "a single exporter cannot rotate", withExceptions = AssertionError.class)
   void rotatesTransactionsUnderOverlappingQueriesWithFewConnections() throws IOException {
-    assertThat(measureTransactionAgeSeconds(4)).isLessThan(10);
+    assertThat(measureTransactionAgeSeconds(3)).isLessThan(10);
   }
 
   @Test

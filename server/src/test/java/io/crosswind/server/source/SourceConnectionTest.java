@@ -285,7 +285,7 @@ class SourceConnectionTest {
         assertThat(queryValue(newer.openSnapshot(), "TABLE public.t")).isEqualTo("1");
         assertThat(
                 server.queryLong(
-                    "SELECT (1000 * extract(epoch FROM max(backend_start) - min(backend_start)))::int FROM pg_stat_activity WHERE application_name LIKE '% 2 control'"))
+                    "SELECT (1000 * extract(epoch FROM max(backend_start) - min(backend_start)))::int FROM pg_stat_activity WHERE application_name LIKE '% 2 %control'"))
             .isGreaterThanOrEqualTo(800);
       }
     }

@@ -34,15 +34,18 @@ final class TestGateway implements AutoCloseable {
   }
 
   TestGateway(ClusterConfig config, long epoch, Path lagProofFile) {
+    this(
+        config,
+        new FakeMembership(config, "n0", "n0", epoch),
+        new PostgresDriver(_ -> null),
+        lagProofFile);
+  }
+
+  TestGateway(
+      ClusterConfig config, FakeMembership membership, SourceDriver driver, Path lagProofFile) {
     exchange = new TcpExchange(config, "n0");
     gateway =
-        new SourceGateway(
-            config,
-            new FakeMembership(config, "n0", "n0", epoch),
-            exchange,
-            new PostgresDriver(_ -> null),
-            createSpoolFactory(),
-            lagProofFile);
+        new SourceGateway(config, membership, exchange, driver, createSpoolFactory(), lagProofFile);
   }
 
   static SpoolFactory createSpoolFactory() {

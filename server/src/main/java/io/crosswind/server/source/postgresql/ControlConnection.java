@@ -81,6 +81,11 @@ final class ControlConnection {
     return sendCommands(Command.of("BEGIN"), command).thenApply(List::getLast);
   }
 
+  /** Unlike {@link #submitCommand}, keeps the effect of {@code command} on a session's settings. */
+  synchronized CompletableFuture<CommandResult> submitSetting(Command command) {
+    return isInTransaction ? submitInTransaction(command) : submitCommand(command);
+  }
+
   synchronized void commitTransaction() {
     isInTransaction = false;
     var _ = sendCommands(Command.of("COMMIT"));

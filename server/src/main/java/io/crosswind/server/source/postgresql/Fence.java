@@ -29,7 +29,7 @@ final class Fence {
       """
       WITH other AS MATERIALIZED (
         SELECT pid, split_part(application_name, ' ', 3)::bigint AS epoch,
-               split_part(application_name, ' ', 4) = 'control' AS is_control,
+               application_name ~ '^(\\S+ ){3}([0-9a-f:]+ )?control$' AS is_control,
                usename = session_user AS has_same_role
         FROM pg_stat_activity
         WHERE application_name ~ ('^' || $1 || '[0-9]{1,18} ') AND pid <> pg_backend_pid())
@@ -50,7 +50,7 @@ final class Fence {
         UNION ALL
         SELECT clock_timestamp() FROM poll WHERE (
           SELECT bool_or(pid = $1::int) AND NOT bool_or(
-            CASE WHEN application_name ~ ('^' || $2 || '[0-9]{1,18} control$') AND pg_get_userbyid(usesysid) = $3::name
+            CASE WHEN application_name ~ ('^' || $2 || '[0-9]{1,18} ([0-9a-f:]+ )?control$') AND pg_get_userbyid(usesysid) = $3::name
               THEN split_part(application_name, ' ', 3)::bigint > $4::bigint ELSE false END)
           FROM pg_stat_get_activity(
             CASE WHEN concat(checked_at, pg_sleep(0.1), pg_stat_clear_snapshot()) = '' THEN 0 END)))
@@ -97,6 +97,11 @@ final class Fence {
 
   String getControlName() {
     return prefix + epoch + " control";
+  }
+
+  /** Returns the name of a control connection that publishes a {@link BudgetLedger} entry. */
+  String formatControlName(String ledgerEntry) {
+    return prefix + epoch + " " + ledgerEntry + " control";
   }
 
   String getWorkerName() {

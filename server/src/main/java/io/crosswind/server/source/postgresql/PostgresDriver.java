@@ -6,6 +6,7 @@ import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.ServerPing;
+import io.crosswind.server.scheduling.ConnectionBudget;
 import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.ServerSession;
 import io.crosswind.server.source.SourceDriver;
@@ -17,12 +18,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects to PostgreSQL sources. */
 public final class PostgresDriver implements SourceDriver {
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+
   private final Function<String, @Nullable String> environment;
+  private final Duration idleTimeout;
   private final Map<String, InstanceHistory> historyByAddress = new ConcurrentHashMap<>();
 
   /** {@code environment} returns the value of a {@code password_env} variable. */
   public PostgresDriver(Function<String, @Nullable String> environment) {
+    this(environment, IDLE_TIMEOUT);
+  }
+
+  /** {@code idleTimeout} is how long a near server's unused connections stay open. */
+  public PostgresDriver(Function<String, @Nullable String> environment, Duration idleTimeout) {
     this.environment = environment;
+    this.idleTimeout = idleTimeout;
   }
 
   @Override
@@ -30,6 +40,7 @@ public final class PostgresDriver implements SourceDriver {
       ServerConfig server,
       SecurityConfig security,
       Ownership ownership,
+      ConnectionBudget.Settings budgetSettings,
       SpoolFactory spoolFactory) {
     return PostgresSession.open(
         server,
@@ -37,7 +48,8 @@ public final class PostgresDriver implements SourceDriver {
         historyByAddress.computeIfAbsent(
             server.url().formatAddress(), _ -> new InstanceHistory(System::nanoTime)),
         new Fence(server.name(), ownership),
-        spoolFactory);
+        spoolFactory,
+        new PoolSizer.Options(ownership.clusterId(), budgetSettings, idleTimeout));
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.scheduling.ConnectionBudget;
 import io.crosswind.server.source.PageSample;
 import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.SourceSchema;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Runs the {@link SchemaQueries} on one connection. */
@@ -138,7 +140,21 @@ record PostgresSchemaReader(
 
   @Override
   public List<String> listWarnings() {
-    return readStrings(Command.of(RoleChecks.WARNINGS, Integer.toString(server.maxConnections())));
+    int maxConnections =
+        Objects.requireNonNullElse(
+            server.maxConnections(), ConnectionBudget.DEFAULT_SESSION_CONNECTION_COUNT);
+    return readStrings(Command.of(RoleChecks.WARNINGS, Integer.toString(maxConnections)));
+  }
+
+  @Override
+  public ServerCapacity readCapacity() {
+    List<CommandResult> results =
+        executeCommands(LoginState.createCommand(), Command.of("SHOW max_connections"));
+    LoginState state = LoginState.parseResult(results.getFirst());
+    return new ServerCapacity(
+        state.instance(),
+        Math.toIntExact(results.getLast().getFirstRow().getLong(0)),
+        state.canShareSnapshots());
   }
 
   private List<String> readStrings(Command command) {

@@ -15,6 +15,7 @@ import io.crosswind.server.postgres.CollationVersions;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.scheduling.ConnectionBudget;
 import io.crosswind.server.source.LogPosition;
 import io.crosswind.server.source.ProbeSample;
 import io.crosswind.server.source.SaturatedTransfer;
@@ -34,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,16 +52,9 @@ final class PostgresSession implements ServerSession {
   private static final long LOGIN_STATE_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long UNRESPONSIVE_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /** From this limit on, there are two control connections, whose transactions alternate. */
-  private static final int MIN_CONNECTIONS_WITH_ROTATION = 5;
-
-  /** From this limit on, one connection is left for a takeover. */
-  private static final int MIN_CONNECTIONS_WITH_SPARES = 8;
-
   /** Beyond this round trip, opening a connection is so slow that the whole pool is kept warm. */
   private static final double FAR_ROUND_TRIP_SECONDS = 0.01;
 
-  private static final int NEAR_WARM_COUNT = 4;
   private static final int MAX_SHARING_BYTE_COUNT = 16 * 1024;
   private static final String LOG_POSITION_SQL =
       """
@@ -97,13 +92,13 @@ final class PostgresSession implements ServerSession {
   private final LoginVerifier loginVerifier;
   private final Fence fence;
   private final CancellationToken sessionToken;
-  private final List<ControlConnection> controls;
   private final ControlConnection monitorControl;
   private final int monitorProcessId;
   private final ExporterPool exporters;
   private final StatementMonitor statementMonitor;
   private final WorkerPool workers;
   private final HeldTransactionPool heldTransactions;
+  private final PoolSizer poolSizer;
   private final SpoolFactory spoolFactory;
   private final LoginState loginState;
   private final Map<TableName, TableAccess> accessByTable = new ConcurrentHashMap<>();
@@ -115,6 +110,7 @@ final class PostgresSession implements ServerSession {
       LoginVerifier loginVerifier,
       Fence fence,
       SpoolFactory spoolFactory,
+      PoolSizer.Options poolOptions,
       CancellationToken sessionToken) {
     this.spoolFactory = spoolFactory;
     this.server = server;
@@ -128,27 +124,18 @@ final class PostgresSession implements ServerSession {
     loginState = loginVerifier.getState();
     monitorProcessId = first.getProcessId();
     monitorControl = new ControlConnection(first, sessionToken);
-    boolean hasSpares = server.maxConnections() >= MIN_CONNECTIONS_WITH_SPARES;
-    boolean hasSecondControl =
-        hasSpares
-            || (server.maxConnections() >= MIN_CONNECTIONS_WITH_ROTATION
-                && loginState.canShareSnapshots());
-    workers =
-        new WorkerPool(
-            this::openWorker,
-            this::awaitBackendExit,
-            server.maxConnections() - (hasSecondControl ? 2 : 1) - (hasSpares ? 1 : 0),
-            sessionToken);
-    controls =
-        hasSecondControl
-            ? List.of(
-                new ControlConnection(connector.openControl(fence.getControlName()), sessionToken),
-                monitorControl)
-            : List.of(monitorControl);
-    heldTransactions = new HeldTransactionPool(this, workers.getMaxSize());
-    workers.growPool(0);
+    workers = new WorkerPool(this::openWorker, this::awaitBackendExit, sessionToken);
+    heldTransactions = new HeldTransactionPool(this, 1);
     roundTripSeconds = sessionToken.await(monitorControl.sendHeartbeat());
-    exporters = new ExporterPool(canShareSnapshots() ? controls : List.of(), server);
+    exporters = new ExporterPool(this, monitorControl, sessionToken);
+    poolSizer =
+        new PoolSizer(
+            this,
+            new BudgetLedger(monitorControl, fence, poolOptions.clusterId()),
+            workers,
+            exporters,
+            poolOptions,
+            sessionToken);
     statementMonitor = new StatementMonitor(monitorControl, server.name());
   }
 
@@ -157,7 +144,8 @@ final class PostgresSession implements ServerSession {
       Connector connector,
       InstanceHistory history,
       Fence fence,
-      SpoolFactory spoolFactory) {
+      SpoolFactory spoolFactory,
+      PoolSizer.Options poolOptions) {
     var sessionToken = new CancellationToken();
     var verifier = new LoginVerifier(history, sessionToken);
     try {
@@ -168,7 +156,9 @@ final class PostgresSession implements ServerSession {
               verifier,
               fence,
               spoolFactory,
+              poolOptions,
               sessionToken);
+      session.poolSizer.start();
       Thread.startVirtualThread(session::maintainConnections);
       return session;
     } catch (RuntimeException failure) {
@@ -323,21 +313,18 @@ final class PostgresSession implements ServerSession {
   }
 
   @Override
-  public boolean tryRaiseMaxConnections(int maxConnections) {
-    if (controls.size() == 1 && maxConnections >= MIN_CONNECTIONS_WITH_ROTATION) {
-      return false;
-    }
-    int workerCount =
-        maxConnections - controls.size() - (maxConnections >= MIN_CONNECTIONS_WITH_SPARES ? 1 : 0);
-    heldTransactions.setMaxWorkerCount(workerCount);
-    workers.raiseMaxSize(workerCount);
-    return true;
+  public void updateBudgetSettings(ConnectionBudget.Settings settings) {
+    poolSizer.updateSettings(settings);
+  }
+
+  @Override
+  public void recordDemand(int statementCount) {
+    poolSizer.recordDemand(statementCount);
   }
 
   @Override
   public int shrinkConnectionLimit() {
-    workers.shrinkMaxSize();
-    return controls.size() + workers.getMaxSize();
+    return poolSizer.freezeLimit();
   }
 
   @Override
@@ -412,6 +399,10 @@ final class PostgresSession implements ServerSession {
         && !statement.isChunk()
         && statement.expectedIdleSeconds() < roundTripSeconds / Worker.MAX_PIPELINE_DEPTH
         && statement.countInputBytes() + statement.sql().length() < MAX_SHARING_BYTE_COUNT;
+  }
+
+  boolean isFar() {
+    return roundTripSeconds > FAR_ROUND_TRIP_SECONDS;
   }
 
   boolean hasSpareWorker() {
@@ -493,7 +484,7 @@ final class PostgresSession implements ServerSession {
   }
 
   /** The server may not have received the end of the connection. */
-  private void awaitBackendExit(int processId) {
+  void awaitBackendExit(int processId) {
     do {
       Uninterruptibles.sleepUninterruptibly(Connector.DISCONNECT_CHECK_INTERVAL);
     } while (monitorControl
@@ -523,9 +514,24 @@ final class PostgresSession implements ServerSession {
     }
   }
 
+  /** The heartbeats prove what those of {@link #openWorker} do. */
+  PostgresConnection openSecondControl() {
+    sessionToken.await(monitorControl.sendHeartbeat());
+    PostgresConnection connection = connector.openControl(fence.getControlName());
+    try {
+      sessionToken.await(monitorControl.sendHeartbeat());
+      return connection;
+    } catch (QueryException failure) {
+      connection.close();
+      throw failure;
+    }
+  }
+
   private void maintainConnections() {
     long loginCheckNanos = System.nanoTime();
     while (!sessionToken.isCancelled()) {
+      List<ControlConnection> controls =
+          Stream.concat(exporters.findSecondControl().stream(), Stream.of(monitorControl)).toList();
       if (System.nanoTime() - loginCheckNanos > LOGIN_STATE_INTERVAL_NANOS) {
         loginCheckNanos = System.nanoTime();
         var _ = controls.getFirst().submitCommand(loginVerifier.createCheckCommand());
@@ -540,8 +546,7 @@ final class PostgresSession implements ServerSession {
           var _ = control.sendHeartbeat().thenAccept(this::recordRoundTrip);
         }
       }
-      workers.growPool(
-          roundTripSeconds > FAR_ROUND_TRIP_SECONDS ? workers.getMaxSize() : NEAR_WARM_COUNT);
+      workers.warmPool();
       if (statementMonitor.awaitWork(IDLE_INTERVAL)) {
         Uninterruptibles.sleepUninterruptibly(MAINTENANCE_INTERVAL);
       }

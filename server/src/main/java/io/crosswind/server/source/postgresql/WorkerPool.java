@@ -5,6 +5,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.PostgresConnection;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -18,7 +19,10 @@ import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The worker connections of a session. They are opened in the background, ahead of demand. */
+/**
+ * The worker connections of a session. They are opened in the background, ahead of demand, within
+ * the {@link Sizes} that the {@link PoolSizer} sets.
+ */
 final class WorkerPool {
   private static final int SPARE_COUNT = 2;
   private static final int MAX_WARMING_COUNT = 4;
@@ -26,9 +30,12 @@ final class WorkerPool {
 
   private static final long FAILURE_EXPIRY_NANOS = Duration.ofSeconds(30).toNanos();
 
+  private static final Comparator<Worker> USAGE_ORDER =
+      Comparator.comparingLong(worker -> worker.connection.getReceivedByteCount());
+
   private final Supplier<PostgresConnection> connector;
   private final IntConsumer backendExitWaiter;
-  private volatile int maxSize;
+  private volatile Sizes sizes = new Sizes(0, 0, 0);
   private final CancellationToken sessionToken;
   private final Set<Worker> workers = new HashSet<>();
 
@@ -36,16 +43,20 @@ final class WorkerPool {
    * The worker that has received the most comes first. Both ends' TCP windows grow with use, so a
    * result from a distant server takes one round trip on it and up to four on an unused one.
    */
-  private final Queue<Worker> idleWorkers =
-      new PriorityQueue<>(
-          Comparator.comparingLong((Worker worker) -> worker.connection.getReceivedByteCount())
-              .reversed());
+  private final Queue<Worker> idleWorkers = new PriorityQueue<>(USAGE_ORDER.reversed());
 
   private final List<Waiter> waiters = new ArrayList<>();
   private int openingCount;
   private int closingCount;
   private long retryNanos = System.nanoTime();
   private boolean hasOpeningFailed;
+
+  /**
+   * @param maxSize up to this size, a worker is opened for each waiter
+   * @param spareSize up to this size, some are kept idle beyond those in use
+   * @param warmSize this many are kept open regardless of use
+   */
+  record Sizes(int maxSize, int spareSize, int warmSize) {}
 
   private record Waiter(boolean canShare, CompletableFuture<Worker> worker) {}
 
@@ -56,11 +67,9 @@ final class WorkerPool {
   WorkerPool(
       Supplier<PostgresConnection> connector,
       IntConsumer backendExitWaiter,
-      int maxSize,
       CancellationToken sessionToken) {
     this.backendExitWaiter = backendExitWaiter;
     this.connector = connector;
-    this.maxSize = maxSize;
     this.sessionToken = sessionToken;
     sessionToken.onCancel(this::closeConnections);
   }
@@ -70,29 +79,47 @@ final class WorkerPool {
     return idleWorkers.size() > SPARE_COUNT;
   }
 
-  synchronized void raiseMaxSize(int newMaxSize) {
-    maxSize = Math.max(maxSize, newMaxSize);
+  /** A leased worker beyond the new {@code maxSize} is closed when it is released. */
+  synchronized void resizePool(Sizes newSizes) {
+    sizes = newSizes;
+    while (isOversized() && !idleWorkers.isEmpty()) {
+      discardIdleWorker(Collections.min(idleWorkers, USAGE_ORDER));
+    }
     growPool(0);
   }
 
   /** Lowers {@code maxSize} to the leased workers, the spares and one for the watchdog. */
   synchronized void shrinkMaxSize() {
     int leasedCount = workers.size() - idleWorkers.size();
-    maxSize = Math.min(maxSize, leasedCount + Math.max(SPARE_COUNT + 1, openingCount));
-    while (workers.size() + openingCount > maxSize && !idleWorkers.isEmpty()) {
-      discardWorker(idleWorkers.remove());
+    int maxSize = Math.min(getMaxSize(), leasedCount + Math.max(SPARE_COUNT + 1, openingCount));
+    resizePool(new Sizes(maxSize, maxSize, Math.min(maxSize, sizes.warmSize())));
+  }
+
+  /** Closes the workers that have been idle for {@code timeout}, and would not be opened again. */
+  synchronized void closeIdleWorkers(Duration timeout) {
+    for (Worker worker : idleWorkers.stream().sorted(USAGE_ORDER).toList()) {
+      if (workers.size() > sizes.warmSize()
+          && (workers.size() > sizes.spareSize() || idleWorkers.size() > SPARE_COUNT)
+          && System.nanoTime() - worker.lastLeaseNanos > timeout.toNanos()) {
+        discardIdleWorker(worker);
+      }
     }
   }
 
+  /** Includes those that are opening, and those whose backends have not exited yet. */
+  synchronized int countConnections() {
+    return workers.size() + openingCount + closingCount;
+  }
+
   int getMaxSize() {
-    return maxSize;
+    return sizes.maxSize();
   }
 
   /** Returns the maximum size, or the current one if the server has lately refused a connection. */
   synchronized int getAvailableSize() {
     return hasOpeningFailed && System.nanoTime() - retryNanos < FAILURE_EXPIRY_NANOS
         ? workers.size() + closingCount
-        : maxSize;
+        : getMaxSize();
   }
 
   /**
@@ -124,34 +151,55 @@ final class WorkerPool {
   synchronized void releaseWorker(Worker worker) {
     if (--worker.leaseCount == 0) {
       worker.isShared = false;
-      if (!worker.connection.isOpen() || worker.isAbandoned() || sessionToken.isCancelled()) {
+      if (!worker.connection.isOpen()
+          || worker.isAbandoned()
+          || sessionToken.isCancelled()
+          || workers.size() > getMaxSize()) {
         discardWorker(worker);
       } else if (worker.connection.isInTransaction()) {
         worker.leaseCount++;
         Thread.startVirtualThread(() -> rollBack(worker));
       } else {
+        worker.lastLeaseNanos = System.nanoTime();
         idleWorkers.add(worker);
       }
     }
     assignWorkers();
   }
 
+  /** Called periodically. Opens a few more connections, up to {@code warmSize}. */
+  synchronized void warmPool() {
+    growPool(sizes.warmSize());
+  }
+
   /**
    * Opens connections for the waiters and the spares, and a few at a time up to {@code warmCount}.
    */
-  synchronized void growPool(int warmCount) {
+  private void growPool(int warmCount) {
     if (sessionToken.isCancelled() || System.nanoTime() - retryNanos < 0) {
       return;
     }
-    int missingCount = waiters.size() + SPARE_COUNT - idleWorkers.size() - openingCount;
+    int spareCount =
+        Math.min(
+            SPARE_COUNT - idleWorkers.size(), sizes.spareSize() - workers.size() - waiters.size());
+    int missingCount = waiters.size() + Math.max(0, spareCount) - openingCount;
     missingCount =
         Math.max(
             missingCount, Math.min(MAX_WARMING_COUNT, warmCount - workers.size()) - openingCount);
-    int freeCount = maxSize - workers.size() - openingCount - closingCount;
+    int freeCount = getMaxSize() - countConnections();
     for (int count = Math.min(missingCount, freeCount); count > 0; count--) {
       openingCount++;
       Thread.startVirtualThread(this::openWorker);
     }
+  }
+
+  private boolean isOversized() {
+    return workers.size() + openingCount > getMaxSize();
+  }
+
+  private void discardIdleWorker(Worker worker) {
+    idleWorkers.remove(worker);
+    discardWorker(worker);
   }
 
   private void assignWorkers() {
@@ -175,12 +223,15 @@ final class WorkerPool {
     }
   }
 
-  /** Leaves the {@code drainCount} workers that will be idle first to the exclusive waiters. */
+  /**
+   * Leaves the {@code drainCount} workers that will be idle first to the exclusive waiters, and
+   * lets those beyond {@code maxSize} drain too.
+   */
   private @Nullable Worker findSharedWorker(int drainCount) {
     return workers.stream()
         .filter(worker -> worker.isShared)
         .sorted(Comparator.comparingLong(worker -> worker.lastLeaseNanos))
-        .skip(drainCount)
+        .skip(drainCount + Math.max(0, workers.size() - getMaxSize()))
         .filter(Worker::acceptsStatement)
         .min(Comparator.comparingInt(worker -> worker.leaseCount))
         .orElse(null);

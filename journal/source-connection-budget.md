@@ -1,0 +1,68 @@
+# One connection budget for each server instance
+
+## Problem
+`max_connections` was documented for each server, but each source had a pool of its own. Twelve
+databases of one server with `max_connections = 100` took all 97 ordinary connections before any
+query, and kept them. The sources of one server can have different gateways, roles and spellings of
+its address, and a paused gateway keeps its connections.
+
+## Options
+The first four were reasoned about, not built.
+
+| Option | Verdict |
+|---|---|
+| One gateway for all databases of a server, with a semaphore in memory | Lending would be immediate. But a server's identity is known only after a login, sources of one server may name different regions, and a rejected login or a long snapshot in one database would move or pin all others. During a move, two nodes would each have the whole budget. |
+| Shares in the replicated log, or by gossip | Each change costs a commit, or is wrong during a partition, which is when it matters. |
+| Equal fixed shares | 3 workers for each of 12 databases, also while one alone is busy. |
+| Advisory locks as tokens | They are local to a database. |
+| **Claims in `application_name`** | Chosen. Every role sees it from every database, so sessions find each other without an identity, and a claim ends with its session. Fencing already relies on it. |
+
+## Mechanism
+`ConnectionBudget` is the arithmetic, `BudgetLedger` the transport and `PoolSizer` the loop.
+
+- The budget is the lowest `max_connections` that any session has, or else half of the server's.
+  Without the key, a session still has at most 20. From 8 on, one is left for a takeover.
+- Three quarters are guaranteed in equal shares, at least 3 for each session if that fits. They are
+  never lent, so each database makes progress whatever the others do: that rules out deadlock. The
+  rest is lent by max-min fairness. Of 50, each of 12 databases has 3, and a busy one up to 16.
+- A session publishes a reservation, then reads the others, in one round trip on its control
+  connection, and only then opens connections. The last of several concurrent writers sees all
+  reservations, so the grants fit. No statement waits for this.
+- A borrower reads the claims four times a second, and closes what it owes as its statements end.
+  Other sessions read them every 4 s. The only session of a server reserves its whole limit once.
+- A standby lends nothing. Its queries hold connections between statements, and the deadlock
+  avoidance of `HeldTransactionPool` needs a limit that does not fall.
+- The shares of sources with the same host and port are kept free while they are not connected.
+- A session needs 2 connections. One that does not fit is refused with the limit that would suffice,
+  and `crosswind check` computes the same from the server instances.
+- The second control connection exists only from a guaranteed share of 5 on, or while a transaction
+  is older than 5 s. It would otherwise take a third of each share.
+
+A previous role that finishes its queries is one more session, which replaced its own arithmetic. A
+standby gateway or a member of a source group would be too. A change of `max_connections` no longer
+needs a new session.
+
+## Idle connections
+| Round trip | Kept while queries use the source | Released after | Then kept |
+|---|---|---|---|
+| Up to 10 ms | 4 workers, and those used in the last minute | 1 minute | 1 control connection, 1 worker |
+| More | The guaranteed share | 15 minutes | 1 control connection, 4 workers |
+
+A login costs about eight round trips, so a far pool outlasts the gaps of a working day; each of its
+4 last workers pipelines 8 short statements while the first query refills it. The schema poll needs
+a worker every 5 s, so closing the last one would only add logins.
+
+## Wrong guesses
+- A new session first yielded to every other one that it saw. Three that started together against a
+  budget for two were all refused. They now rank by process ID.
+- Held transactions first followed the current limit, which is 2 for a moment while the others
+  return connections. Queries on a standby then failed as if `max_connections` were 2.
+- A demand of one connection for each statement would never let a scan grow, because scans take half
+  of the slots. The demand is twice the statements, plus 2.
+
+## What the budget does not cover
+- A session takes its first 2 connections without waiting. If no share was kept for it, because its
+  URL spells the address differently or it was just added, the sum is higher until the others have
+  read its claim and their statements have ended.
+- A takeover logs in before it can end the old sessions: one connection for each database that moves.
+- `crosswind check` and the nodes' login checks use one connection for each database.

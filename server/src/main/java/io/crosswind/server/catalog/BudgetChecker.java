@@ -1,0 +1,71 @@
+package io.crosswind.server.catalog;
+
+import io.crosswind.server.config.ServerConfig;
+import io.crosswind.server.scheduling.ConnectionBudget;
+import io.crosswind.server.source.SchemaReader.ServerCapacity;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reports the connection budget of each server instance that several sources or replicas share. */
+final class BudgetChecker {
+  private BudgetChecker() {}
+
+  /** {@code capacityFinder} takes a server's name, and returns null if it is unreachable. */
+  static void reportBudgets(
+      List<ServerConfig> servers,
+      Function<String, @Nullable ServerCapacity> capacityFinder,
+      CheckReport report) {
+    Map<ServerCapacity, List<ServerConfig>> groups = new LinkedHashMap<>();
+    for (ServerConfig server : servers) {
+      ServerCapacity capacity = capacityFinder.apply(server.name());
+      if (capacity != null) {
+        groups.computeIfAbsent(capacity, _ -> new ArrayList<>()).add(server);
+      }
+    }
+    groups.forEach((capacity, group) -> {
+      if (group.size() > 1) {
+        reportBudget(capacity, group, report);
+      }
+    });
+  }
+
+  private static void reportBudget(
+      ServerCapacity capacity, List<ServerConfig> group, CheckReport report) {
+    ConnectionBudget.Settings settings =
+        group.stream()
+            .map(server -> new ConnectionBudget.Settings(1, server.maxConnections()))
+            .reduce(ConnectionBudget.Settings::merge)
+            .orElseThrow();
+    var budget =
+        new ConnectionBudget(
+            capacity.maxConnections(), capacity.canShareSnapshots(), settings, 0, List.of());
+    String subject =
+        "server %s (%s): "
+            .formatted(
+                group.getFirst().formatEndpoint(),
+                group.stream().map(ServerConfig::name).collect(Collectors.joining(", ")));
+    if (group.size() > budget.getMaxSessionCount()) {
+      report.addError(subject + budget.formatShortage(group.size()));
+    } else if (budget.getGuaranteedCount() == ConnectionBudget.MIN_SESSION_CONNECTION_COUNT) {
+      report.addWarning(
+          subject
+              + "a budget of %d connections guarantees each only one statement at a time%s; raise max_connections to at least %d"
+                  .formatted(
+                      budget.getTotalCount(),
+                      capacity.canShareSnapshots()
+                          ? ""
+                          : ", and no query that needs several statements",
+                      group.size() * (ConnectionBudget.MIN_SESSION_CONNECTION_COUNT + 1) + 1));
+    } else {
+      report.addSuccess(
+          subject
+              + "a budget of %d connections, of which each is guaranteed %d"
+                  .formatted(budget.getTotalCount(), budget.getGuaranteedCount()));
+    }
+  }
+}

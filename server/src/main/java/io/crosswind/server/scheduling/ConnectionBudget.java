@@ -1,0 +1,184 @@
+package io.crosswind.server.scheduling;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides the connections of one server instance among a cluster's sessions with it. Each session
+ * has a guaranteed share, which is never lent, so no query waits for a connection that only a query
+ * of another session can release. The rest is lent by max-min fairness over the demands. Sessions
+ * that see the same claims compute the same division. See journal/source-connection-budget.md.
+ *
+ * @param serverMaxConnections the server's own {@code max_connections}
+ * @param allowsLending false if queries hold connections between statements, so that a lent one
+ *     could not be reclaimed without a deadlock or a lost snapshot
+ * @param ownDemandCount how many connections the session could use now
+ * @param otherClaims the claims of the cluster's other sessions with the server
+ */
+public record ConnectionBudget(
+    int serverMaxConnections,
+    boolean allowsLending,
+    Settings settings,
+    int ownDemandCount,
+    List<Claim> otherClaims) {
+  /** One control connection and one worker. */
+  public static final int MIN_SESSION_CONNECTION_COUNT = 2;
+
+  /** The limit of each session if {@code max_connections} is not configured. */
+  public static final int DEFAULT_SESSION_CONNECTION_COUNT = 20;
+
+  /** With a second worker, a long statement does not block all others. */
+  private static final int PREFERRED_MIN_CONNECTION_COUNT = 3;
+
+  /** From this budget on, one connection is left for a takeover. */
+  private static final int MIN_BUDGET_WITH_SPARE = 8;
+
+  /**
+   * What the configuration says about a server.
+   *
+   * @param sessionCount how many sources and replicas have its address. Their shares are kept free
+   *     while they are not connected.
+   * @param maxConnections the lowest {@code max_connections} among them, or null if none is set
+   */
+  public record Settings(int sessionCount, @Nullable Integer maxConnections) {
+    /** Returns the settings of a server that both describe. */
+    public Settings merge(Settings other) {
+      return new Settings(
+          sessionCount + other.sessionCount,
+          Stream.concat(Stream.ofNullable(maxConnections), Stream.ofNullable(other.maxConnections))
+              .min(Integer::compare)
+              .orElse(null));
+    }
+
+    /** Returns the most that one session could get from a server of any size. */
+    public int getMaxSessionConnections() {
+      return Objects.requireNonNullElse(maxConnections, DEFAULT_SESSION_CONNECTION_COUNT);
+    }
+  }
+
+  /**
+   * What a session publishes to the others.
+   *
+   * @param reservedCount the most connections that it has until it publishes a higher number
+   * @param demandCount how many it could use; 0 until it has been admitted
+   * @param maxConnections see {@link Settings}
+   */
+  public record Claim(int reservedCount, int demandCount, @Nullable Integer maxConnections) {
+    public boolean isAdmitted() {
+      return demandCount > 0;
+    }
+  }
+
+  public ConnectionBudget withOwnState(Settings newSettings, int newDemandCount) {
+    return new ConnectionBudget(
+        serverMaxConnections, allowsLending, newSettings, newDemandCount, otherClaims);
+  }
+
+  /** Returns the limit for all sessions together. */
+  public int getTotalCount() {
+    Integer configuredCount = findConfiguredCount();
+    return configuredCount != null
+        ? configuredCount
+        : Math.max(MIN_SESSION_CONNECTION_COUNT, serverMaxConnections / 2);
+  }
+
+  public int getMaxSessionCount() {
+    return getUsableCount() / MIN_SESSION_CONNECTION_COUNT;
+  }
+
+  /** Returns the connections that the session can count on. */
+  public int getGuaranteedCount() {
+    int equalCount = getUsableCount() / getSessionCount();
+    if (equalCount >= getSessionLimit() || !allowsLending) {
+      return Math.clamp(equalCount, MIN_SESSION_CONNECTION_COUNT, getSessionLimit());
+    }
+    return Math.max(
+        Math.clamp(equalCount, MIN_SESSION_CONNECTION_COUNT, PREFERRED_MIN_CONNECTION_COUNT),
+        3 * getUsableCount() / (4 * getSessionCount()));
+  }
+
+  /** Returns the guaranteed connections and those that the session may borrow. */
+  public int getTargetCount() {
+    int guaranteedCount = getGuaranteedCount();
+    int ownExtraCount = Math.min(ownDemandCount, getSessionLimit()) - guaranteedCount;
+    int lendableCount = getUsableCount() - getSessionCount() * guaranteedCount;
+    if (!allowsLending || ownExtraCount <= 0 || lendableCount <= 0) {
+      return guaranteedCount;
+    }
+    int[] extraCounts =
+        otherClaims.stream()
+            .mapToInt(claim -> Math.min(claim.demandCount(), getSessionLimit()) - guaranteedCount)
+            .filter(extraCount -> extraCount > 0)
+            .sorted()
+            .toArray();
+    int borrowerCount = extraCounts.length + 1;
+    for (int extraCount : extraCounts) {
+      if (extraCount > lendableCount / borrowerCount) {
+        break;
+      }
+      lendableCount -= extraCount;
+      borrowerCount--;
+    }
+    // With more borrowers than connections, getUnreservedCount decides who gets one.
+    return guaranteedCount + Math.min(ownExtraCount, Math.max(1, lendableCount / borrowerCount));
+  }
+
+  /**
+   * Returns the connections that no other session has reserved or is guaranteed. It is negative if
+   * they exceed the budget.
+   */
+  public int getUnreservedCount() {
+    int guaranteedCount = getGuaranteedCount();
+    return getUsableCount()
+        - (getSessionCount() - 1 - otherClaims.size()) * guaranteedCount
+        - otherClaims.stream()
+            .mapToInt(claim -> Math.max(guaranteedCount, claim.reservedCount()))
+            .sum();
+  }
+
+  /** Returns why the budget cannot serve {@code sessionCount} sessions, and the remedy. */
+  public String formatShortage(int sessionCount) {
+    int requiredCount = sessionCount * MIN_SESSION_CONNECTION_COUNT;
+    return "%d sources and replicas share one server, whose budget of %d connections (%s) serves only %d; set max_connections, which applies to the whole server, to at least %d wherever it is set for them%s"
+        .formatted(
+            sessionCount,
+            getTotalCount(),
+            findConfiguredCount() == null
+                ? "half of the server's max_connections"
+                : "the lowest max_connections among them",
+            getMaxSessionCount(),
+            requiredCount + countSpares(requiredCount),
+            findConfiguredCount() == null ? " or for any one, or raise the server's own" : "");
+  }
+
+  private int getSessionCount() {
+    return Math.max(settings.sessionCount(), otherClaims.size() + 1);
+  }
+
+  private int getUsableCount() {
+    return getTotalCount() - countSpares(getTotalCount());
+  }
+
+  private int getSessionLimit() {
+    return findConfiguredCount() != null
+        ? getUsableCount()
+        : Math.min(getUsableCount(), DEFAULT_SESSION_CONNECTION_COUNT - 1);
+  }
+
+  /** A session that is being refused must not lower the budget of the admitted ones. */
+  private @Nullable Integer findConfiguredCount() {
+    return Stream.concat(
+            Stream.ofNullable(settings.maxConnections()),
+            otherClaims.stream()
+                .filter(Claim::isAdmitted)
+                .flatMap(claim -> Stream.ofNullable(claim.maxConnections())))
+        .min(Integer::compare)
+        .orElse(null);
+  }
+
+  private static int countSpares(int totalCount) {
+    return totalCount >= MIN_BUDGET_WITH_SPARE ? 1 : 0;
+  }
+}
