@@ -69,6 +69,7 @@ public final class CatalogService implements AutoCloseable {
   private final Exchange exchange;
   private final SourceGateway gateway;
   private final StateStore store;
+  private Set<String> loggedWarnings = Set.of();
   private final SourceProbe sourceProbe;
   private final Map<String, SourceState> states = new ConcurrentHashMap<>();
   private final Map<String, String> reportingNodes = new ConcurrentHashMap<>();
@@ -454,10 +455,18 @@ public final class CatalogService implements AutoCloseable {
         isStale.set(true);
         throw failure;
       }
+      logNewWarnings(PartitionWarnings.listWarnings(inputs.config(), currentStates, merged));
       catalog = merged;
       catalogInputs = inputs;
       mergedSources = listKnownSources(currentStates);
     }
+  }
+
+  private synchronized void logNewWarnings(List<String> warnings) {
+    warnings.stream()
+        .filter(warning -> !loggedWarnings.contains(warning))
+        .forEach(warning -> LOGGER.warn("{}", CheckReport.removeControlCharacters(warning)));
+    loggedWarnings = Set.copyOf(warnings);
   }
 
   private void recordConfig(Catalog merged, ClusterConfig mergedConfig) {

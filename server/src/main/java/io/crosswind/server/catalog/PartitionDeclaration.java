@@ -71,7 +71,13 @@ public record PartitionDeclaration(
           bindings
               .findTableName(partition)
               .flatMap(marked::findTable)
-              .ifPresent(stored -> declarations.put(create(table, partition, stored), stored));
+              .ifPresent(stored ->
+                  declarations.put(
+                      create(
+                          table,
+                          bindings.knownColumns().clearLostMappings(table, partition, stored),
+                          stored),
+                      stored));
         }
       }
     }

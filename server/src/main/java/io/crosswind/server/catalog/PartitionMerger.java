@@ -65,8 +65,7 @@ final class PartitionMerger {
     if (config.isCopied()) {
       // The default copy is a reachable one.
       List<SourceTable> copies =
-          imported.values().stream()
-              .filter(copy -> !undescribedSources.contains(copy.stored().source()))
+          selectCopies(columns).stream()
               .map(copy -> copy.createTable(columns, widening))
               .sorted(
                   Comparator.comparing(
@@ -83,6 +82,22 @@ final class PartitionMerger {
         name, columns, findPrimaryKey(partitions, columns), config.partitionColumn(), partitions);
   }
 
+  /** Omits the copies that have lost one of {@code columns}, if a complete one is reachable. */
+  private List<StoredPartition> selectCopies(List<Column> columns) {
+    List<StoredPartition> copies =
+        imported.values().stream()
+            .filter(copy -> !undescribedSources.contains(copy.stored().source()))
+            .toList();
+    List<StoredPartition> completeCopies =
+        copies.stream()
+            .filter(copy -> columns.stream().map(Column::name).noneMatch(copy::hasLostColumn))
+            .toList();
+    return completeCopies.stream()
+            .anyMatch(copy -> requireNonNull(states.get(copy.stored().source())).error() == null)
+        ? completeCopies
+        : copies;
+  }
+
   /**
    * Returns, after {@link #mergeTable}, the sources that have never given the type of some column.
    */
@@ -94,9 +109,11 @@ final class PartitionMerger {
   }
 
   private StoredPartition resolvePartition(
-      TableConfig.Partition partition, SourceState state, SourceSchema schema) {
-    String source = partition.source();
-    SourceTable stored = getStoredTable(partition, state.bindings(), schema);
+      TableConfig.Partition configured, SourceState state, SourceSchema schema) {
+    String source = configured.source();
+    SourceTable stored = getStoredTable(configured, state.bindings(), schema);
+    KnownColumns knownColumns = state.bindings().knownColumns();
+    TableConfig.Partition partition = knownColumns.clearLostMappings(config, configured, stored);
     PartitionDeclaration declaration = PartitionDeclaration.create(config, partition, stored);
     Optional<PartitionCheck> check = state.findCheck(declaration);
     String column = config.partitionColumn();
@@ -132,7 +149,8 @@ final class PartitionMerger {
       typedSources.add(source);
     }
     return StoredPartition.create(
-        stored, partition.columns(), expressionTypes, guard, types.getSourceTypes(source));
+            stored, partition.columns(), expressionTypes, guard, types.getSourceTypes(source))
+        .withLostColumns(config.name(), knownColumns.mapLostColumns(config, configured, stored));
   }
 
   private static SourceTable getStoredTable(
@@ -160,21 +178,49 @@ final class PartitionMerger {
   }
 
   /**
-   * Returns the columns that every partition has or may lack, in order of appearance, so that a
-   * column can be added to one source after another. Throws if a column has no common type.
+   * Returns the columns that some partition has, and every other one has, once had or may lack, in
+   * order of appearance. A column is therefore added or removed with the last source that migrates.
+   * Throws if a column has no common type.
    */
   private List<Column> mergeColumns() {
     Set<String> names = new LinkedHashSet<>();
-    imported.values().forEach(partition -> names.addAll(partition.fields().keySet()));
+    // A partition that has lost a column would move it to the end.
+    imported.values().stream()
+        .sorted(Comparator.comparingLong(this::countLostColumns))
+        .forEach(partition -> names.addAll(partition.fields().keySet()));
     for (TableConfig.Partition partition : config.partitions()) {
       StoredPartition found = imported.get(partition.source());
+      checkMappedColumns(partition);
       names.removeIf(name ->
           found != null
               && !found.fields().containsKey(name)
+              && !found.hasLostColumn(name)
               && !partition.columns().containsKey(name)
               && !config.optionalColumns().contains(name));
     }
     return names.stream().map(this::mergeColumn).toList();
+  }
+
+  /** Counts the columns that {@code partition} has lost and another one still has. */
+  private long countLostColumns(StoredPartition partition) {
+    return partition.lossMessages().keySet().stream()
+        .filter(
+            name -> imported.values().stream().anyMatch(other -> other.fields().containsKey(name)))
+        .count();
+  }
+
+  /** Throws if the configuration names a column that is lost in every partition. */
+  private void checkMappedColumns(TableConfig.Partition partition) {
+    StoredPartition found = imported.get(partition.source());
+    for (String name : partition.columns().keySet()) {
+      if (found != null
+          && found.hasLostColumn(name)
+          && imported.values().stream().noneMatch(other -> other.fields().containsKey(name))) {
+        throw new QueryException(
+            SqlState.UNDEFINED_COLUMN,
+            "source \"%s\": %s".formatted(partition.source(), found.lossMessages().get(name)));
+      }
+    }
   }
 
   private Column mergeColumn(String name) {

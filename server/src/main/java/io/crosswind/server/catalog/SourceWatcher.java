@@ -190,7 +190,11 @@ final class SourceWatcher implements AutoCloseable {
   }
 
   private void recoverState(SourceState state) {
-    mergeBindings(state.bindings());
+    // An earlier release recorded no columns, and the next import may already lack one.
+    mergeBindings(
+        state.schema() == null
+            ? state.bindings()
+            : state.bindings().recordColumns(config.get(), source, state.schema()));
     synchronized (importLock) {
       if (state.schema() != null && state.importNumber() >= importNumber) {
         hasImported = false;
@@ -396,6 +400,7 @@ final class SourceWatcher implements AutoCloseable {
               current.tableOids().stream()
                   .collect(
                       Collectors.toMap(SourceSchema.TableOid::name, SourceSchema.TableOid::oid)));
+      bindings = bindings.recordColumns(config.get(), source, current);
     }
     return bindings;
   }

@@ -32,7 +32,8 @@ final class StateStore {
   /** Version 2 lacks some components, which read as empty. */
   private static final String VERSION_2_SUFFIX = ".v2.json";
 
-  private static final String BINDINGS_SUFFIX = ".v1.json";
+  /** Version 1 of the bindings lacks the known columns. */
+  private static final String BINDINGS_SUFFIX = ".v2.json";
 
   private static final String VERSION_1_SUFFIX = ".v1.json";
 
@@ -55,6 +56,9 @@ final class StateStore {
     return readFile(directory.resolve(source + FILE_SUFFIX), SourceState.class)
         .or(() ->
             readFile(bindingsDirectory.resolve(source + BINDINGS_SUFFIX), TableBindings.class)
+                .or(() ->
+                    readFile(
+                        bindingsDirectory.resolve(source + VERSION_1_SUFFIX), TableBindings.class))
                 .map(bindings -> SourceState.create(null, bindings, List.of(), null, List.of())))
         .or(() -> readFile(directory.resolve(source + VERSION_2_SUFFIX), SourceState.class))
         .or(() -> loadVersion1State(source));

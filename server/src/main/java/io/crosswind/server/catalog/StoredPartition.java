@@ -7,6 +7,7 @@ import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableMapping;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.source.PartitionGuard;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -22,8 +23,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fields by logical column, in order
  * @param guard see {@link TableMapping#guard}
+ * @param lossMessages by logical column that the source has renamed or dropped, the error to raise
  */
-record StoredPartition(SourceTable stored, Map<String, Field> fields, @Nullable String guard) {
+record StoredPartition(
+    SourceTable stored,
+    Map<String, Field> fields,
+    @Nullable String guard,
+    Map<String, String> lossMessages) {
   /**
    * One column at the source.
    *
@@ -73,7 +79,25 @@ record StoredPartition(SourceTable stored, Map<String, Field> fields, @Nullable 
       addExpression.accept(column.name());
     }
     columns.keySet().forEach(addExpression);
-    return new StoredPartition(stored, fields, guard);
+    return new StoredPartition(stored, fields, guard, Map.of());
+  }
+
+  /** {@code lostColumns} is the result of {@link KnownColumns#mapLostColumns}. */
+  StoredPartition withLostColumns(String logicalTable, Map<String, String> lostColumns) {
+    Map<String, String> messages = new HashMap<>();
+    lostColumns.forEach((name, storedName) ->
+        messages.put(name, describeLostColumn(logicalTable, name, storedName)));
+    return new StoredPartition(stored, fields, guard, messages);
+  }
+
+  static String describeLostColumn(String logicalTable, String name, String storedName) {
+    return ("column \"%s\" of table \"%s\" is unreadable here, because the stored column \"%s\" was"
+            + " renamed or dropped; in the configuration, map it to its new name or to NULL with the key columns")
+        .formatted(name, logicalTable, storedName);
+  }
+
+  boolean hasLostColumn(String name) {
+    return lossMessages.containsKey(name) && !fields.containsKey(name);
   }
 
   boolean isGenerated(String name) {
@@ -104,6 +128,14 @@ record StoredPartition(SourceTable stored, Map<String, Field> fields, @Nullable 
         new TreeMap<>(Maps.filterKeys(stored.comments(), String::isEmpty));
     for (Column column : logicalColumns) {
       Field field = fields.get(column.name());
+      String lossMessage = lossMessages.get(column.name());
+      if (field == null && lossMessage != null) {
+        expressions.put(
+            column.name(),
+            PartitionGuard.formatLostColumn(
+                lossMessage, stored, widening.formatNull(column.type(), stored.source())));
+        continue;
+      }
       if (field == null) {
         expressions.put(column.name(), widening.formatNull(column.type(), stored.source()));
         statistics.put(

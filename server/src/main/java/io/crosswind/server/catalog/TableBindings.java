@@ -3,6 +3,7 @@ package io.crosswind.server.catalog;
 import com.google.common.collect.Maps;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.source.SourceSchema;
 import java.util.List;
@@ -20,8 +21,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bindings by alias, which is a table's name or {@code SCHEMA.TABLE}
  */
-public record TableBindings(Map<String, Binding> bindings) {
-  static final TableBindings EMPTY = new TableBindings(Map.of());
+public record TableBindings(Map<String, Binding> bindings, KnownColumns knownColumns) {
+  static final TableBindings EMPTY = new TableBindings(Map.of(), KnownColumns.EMPTY);
+
+  /** Bindings that an earlier release stored lack {@code knownColumns}. */
+  public TableBindings {
+    knownColumns = Objects.requireNonNullElse(knownColumns, KnownColumns.EMPTY);
+  }
 
   /**
    * {@code boundMillis} is wall-clock time, and decides only between nodes that disagree. {@code
@@ -79,7 +85,22 @@ public record TableBindings(Map<String, Binding> bindings) {
         updated.putIfAbsent(table.schema() + "." + table.name(), binding);
       }
     }
-    return new TableBindings(updated);
+    return new TableBindings(updated, knownColumns);
+  }
+
+  /** Records the columns of each table that is one of several partitions or copies. */
+  TableBindings recordColumns(ClusterConfig config, String source, SourceSchema schema) {
+    Set<TableName> names =
+        config.tables().stream()
+            .filter(table -> table.partitions().size() > 1)
+            .flatMap(table -> table.partitions().stream())
+            .filter(partition -> partition.source().equals(source))
+            .flatMap(partition -> findTableName(partition).stream())
+            .collect(Collectors.toSet());
+    return new TableBindings(
+        bindings,
+        knownColumns.addTables(
+            schema.tables().stream().filter(table -> names.contains(table.name())).toList()));
   }
 
   /**
@@ -116,7 +137,7 @@ public record TableBindings(Map<String, Binding> bindings) {
                 !own.table().equals(theirs.table()) && theirs.boundMillis() < own.boundMillis()
                     ? theirs
                     : own));
-    return new TableBindings(merged);
+    return new TableBindings(merged, knownColumns.mergeNames(other.knownColumns));
   }
 
   /** Returns the name at the source of a partition's table, which need not exist. */

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.Lists;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import java.nio.charset.StandardCharsets;
@@ -13,13 +14,15 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The SQL that holds a partition to its declared values, at the source or in each statement. */
+/** The SQL that holds a partition to its declared values and to its table's columns. */
 public final class PartitionGuard {
   /** PostgreSQL proves nothing from a longer list. */
   private static final int MAX_LIST_LENGTH = 100;
 
-  private static final String MARKER = "crosswind guard ";
-  private static final Pattern FAILURE_PATTERN = Pattern.compile(MARKER + "(\\p{XDigit}+);");
+  private static final String VALUE_MARKER = "crosswind guard ";
+  private static final String COLUMN_MARKER = "crosswind column ";
+  private static final Pattern FAILURE_PATTERN =
+      Pattern.compile("(%s|%s)((?:\\p{XDigit}{2})++);".formatted(VALUE_MARKER, COLUMN_MARKER));
 
   private PartitionGuard() {}
 
@@ -56,37 +59,51 @@ public final class PartitionGuard {
         .formatted(SqlText.quoteTableName(table), formatCondition(expression, values));
   }
 
-  /**
-   * Returns a {@link TableMapping#guard}. Plain SQL raises an error only through an invalid cast.
-   * The operand depends on the row so that planning does not evaluate it, but omits the row's
-   * value, which the user may not be allowed to see. IS NOT NULL leaves the source's estimates
-   * unchanged.
-   */
+  /** Returns a {@link TableMapping#guard}. IS NOT NULL leaves the source's estimates unchanged. */
   public static String formatGuard(
       String logicalTable, String column, String expression, List<String> values) {
     String message =
         "table \"%s\" has a row whose \"%s\" is not among the partition's declared values"
             .formatted(logicalTable, column);
-    return ("CASE WHEN %s THEN true ELSE pg_catalog.concat('%s%s;', pg_catalog.num_nulls(%s))"
-            + "::pg_catalog.bool END IS NOT NULL")
+    return "CASE WHEN %s THEN true ELSE %s END IS NOT NULL"
         .formatted(
             formatRowCondition(expression, values),
-            MARKER,
-            HexFormat.of().formatHex(message.getBytes(StandardCharsets.UTF_8)),
-            expression);
+            formatFailure(VALUE_MARKER, message, expression));
   }
 
-  /** Returns the check violation that {@code error} stands for, or else {@code error}. */
+  /**
+   * Returns an expression of the type of {@code typedNull} that raises {@code message} for each row
+   * of {@code table}. The source evaluates it only where a statement needs the value.
+   */
+  public static String formatLostColumn(String message, SourceTable table, String typedNull) {
+    String operand =
+        table.columns().stream()
+            .map(column -> SqlText.quoteIdentifier(column.name()))
+            .findFirst()
+            .orElse("1");
+    return "(CASE WHEN %s THEN %s END)"
+        .formatted(formatFailure(COLUMN_MARKER, message, operand), typedNull);
+  }
+
+  /**
+   * Plain SQL raises an error only through an invalid cast. It depends on {@code operand} so that
+   * planning does not evaluate it, but omits that value, which the user may not be allowed to see.
+   */
+  private static String formatFailure(String marker, String message, String operand) {
+    return "pg_catalog.concat('%s%s;', pg_catalog.num_nulls(%s))::pg_catalog.bool"
+        .formatted(
+            marker, HexFormat.of().formatHex(message.getBytes(StandardCharsets.UTF_8)), operand);
+  }
+
+  /** Returns the error of {@link #formatFailure} that {@code error} stands for, or else itself. */
   static QueryError translateError(QueryError error) {
     Matcher failure = FAILURE_PATTERN.matcher(error.message());
-    if (!error.sqlState().equals("22P02")
-        || !failure.find()
-        || failure.group(1).length() % 2 != 0) {
+    if (!error.sqlState().equals("22P02") || !failure.find()) {
       return error;
     }
-    return QueryError.of(
-        SqlState.CHECK_VIOLATION,
-        new String(HexFormat.of().parseHex(failure.group(1)), StandardCharsets.UTF_8)
-            + "; crosswind check prints the value");
+    String message = new String(HexFormat.of().parseHex(failure.group(2)), StandardCharsets.UTF_8);
+    return failure.group(1).equals(COLUMN_MARKER)
+        ? QueryError.of(SqlState.UNDEFINED_COLUMN, message)
+        : QueryError.of(SqlState.CHECK_VIOLATION, message + "; crosswind check prints the value");
   }
 }

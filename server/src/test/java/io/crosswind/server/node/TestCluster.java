@@ -143,10 +143,13 @@ public final class TestCluster implements AutoCloseable {
   /** Like {@link #updateConfig}, with a restart. */
   void restartNode(int nodeIndex, UnaryOperator<String> change) throws IOException {
     stopNode(nodeIndex);
+    startNode(nodeIndex, change);
+  }
+
+  void startNode(int nodeIndex, UnaryOperator<String> change) throws IOException {
+    Path dataDirectory = Files.createDirectories(getDataDirectory(nodeIndex));
     runningNodes.put(
-        nodeIndex,
-        Node.start(
-            loadChangedConfig(change), getNode(nodeIndex).id(), getDataDirectory(nodeIndex)));
+        nodeIndex, Node.start(loadChangedConfig(change), getNode(nodeIndex).id(), dataDirectory));
   }
 
   void restartNodeWithFreeSpace(int nodeIndex, Node.FreeSpaceReader freeSpace) throws IOException {
