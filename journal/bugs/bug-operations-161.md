@@ -1,4 +1,4 @@
-# operations-161: a saved view read a configured table that hides its input (partly open)
+# operations-161: a saved view read a configured table that hides its input
 
 **Found by** a developer, from a lead of the operations tests, and by an independent test of the operator's tools (as operations-151).
 
@@ -8,8 +8,10 @@
 
 **Fix.** `SavedView.inputNames` already records which inputs were saved views. `SchemaInstaller` makes a view unavailable, with 55000 and a log line, while one of those names is a configured table or view. Renaming the entry restores the view, and replacing the view binds it to the entry. The hidden view's own name means the entry, as before.
 
-**Open.** A transaction's uncommitted view reads an entry that hides its input until the commit, because `QueryContext`, which is stored and sent, lacks `inputNames`. A view of 0.2.0 whose input was already hidden at the upgrade keeps reading the entry.
+A transaction whose uncommitted view has such an input fails with 55000 before each analysis (`PendingViews`), because `QueryContext`, which is stored and sent, lacks `inputNames`.
 
-**Test.** `HiddenViewTest`; its `uncommittedViewDoesNotReadAConfiguredTableThatHidesItsInput` is expected to fail.
+**Limit.** A view of 0.2.0 whose input was already hidden at the upgrade keeps reading the entry.
 
-**Cost.** An operator who moves a saved view into the file, in order to grant it, must have its direct dependents replaced. An independent test found that they are missing from `pg_views` meanwhile, so their text must be read there first; `listsADependentViewThatFails` is expected to fail.
+**Test.** `HiddenViewTest`.
+
+**Cost.** An operator who moves a saved view into the file, in order to grant it, must have its direct dependents replaced. An independent test found that they are missing from `pg_views` meanwhile, so the error of an unavailable saved view has its text in the detail; `listsADependentViewThatFails` is expected to fail.

@@ -1,6 +1,8 @@
 package io.crosswind.server.session;
 
 import com.google.common.collect.Sets;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.cluster.SavedView;
 import io.crosswind.server.cluster.ViewTransaction;
 import io.crosswind.server.query.ViewDefinition;
@@ -9,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +64,18 @@ record PendingViews(
         expectedVersions, Sets.union(droppedNames, Set.of(name)).immutableCopy(), views);
   }
 
-  List<ViewDefinition> listDefinitions() {
+  /** Throws 55000 if a name that {@code isConfigured} hides a saved view that one of them uses. */
+  List<ViewDefinition> listDefinitions(Predicate<String> isConfigured) {
+    for (SavedView view : savedViews.values()) {
+      for (String input : view.inputNames()) {
+        if (isConfigured.test(input)) {
+          throw new QueryException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "the uncommitted view \"%s\" uses the saved view \"%s\", which a table or view of that name in the configuration file now hides; roll back the transaction"
+                  .formatted(view.name(), input));
+        }
+      }
+    }
     return savedViews.values().stream().map(SavedView::toDefinition).toList();
   }
 

@@ -69,7 +69,8 @@ public final class Session implements AutoCloseable {
             dispatcher.createMemoryAccount(client),
             notices,
             objects,
-            viewWriter::commitViews);
+            viewWriter::commitViews,
+            viewWriter.views()::isConfigured);
     importedTypeOids = new ImportedTypeOids(dispatcher.getEvaluator());
     tableWriter =
         new TableWriter(

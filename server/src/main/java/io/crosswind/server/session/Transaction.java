@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -45,6 +46,7 @@ final class Transaction {
   private final Consumer<Notice> notices;
   private final SessionObjects objects;
   private final Consumer<PendingViews> viewCommitter;
+  private final Predicate<String> isConfiguredName;
   private final MemoryAccount tableMemory;
   private long chargedByteCount;
   private long createdSavepointCount;
@@ -58,7 +60,9 @@ final class Transaction {
       MemoryAccount tableMemory,
       Consumer<Notice> notices,
       SessionObjects objects,
-      Consumer<PendingViews> viewCommitter) {
+      Consumer<PendingViews> viewCommitter,
+      Predicate<String> isConfiguredName) {
+    this.isConfiguredName = isConfiguredName;
     this.tableMemory = tableMemory;
     this.notices = notices;
     this.objects = objects;
@@ -137,7 +141,7 @@ final class Transaction {
   /** Returns what the analysis of {@code sql} must know of this transaction. */
   QueryContext createContext(String sql, boolean isInsert) {
     return new QueryContext(
-        values.views().listDefinitions(),
+        values.views().listDefinitions(isConfiguredName),
         values.views().listAbsentNames(),
         values.tables().listMentionedTables(sql),
         isInsert,

@@ -10,6 +10,11 @@ import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
+import io.crosswind.server.security.Account;
+import io.crosswind.server.security.Grant;
+import io.crosswind.server.security.ScramVerifier;
+import io.crosswind.server.security.User;
+import io.crosswind.server.security.UsersFile;
 import io.crosswind.server.source.postgresql.PostgresDriver;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -293,6 +298,34 @@ class InitAndCheckTest {
         .satisfiesExactly(
             line -> assertThat(line).contains("sizes", "pg_total_relation_size is not supported"),
             line -> assertThat(line).contains("listing", "cannot read both"));
+  }
+
+  @Test
+  void checkReportsWhatAGrantOrAReloadRequires() throws IOException {
+    writeConfiguration(
+        """
+        views:
+          - {name: others, sql: SELECT 1 AS other}
+          - {name: joined, sql: 'SELECT id FROM eu.zips, others'}
+        security: {users_file: users.yaml}
+        """);
+    Path file = directory.resolve("users.yaml");
+    var user = new User("a", false, List.of(Grant.parse("others")));
+    var account = new Account(user, ScramVerifier.fromPassword("secret"));
+    UsersFile.updateAccounts(file, accounts -> accounts.users().put("a", account));
+    String users = Files.readString(file);
+    Files.writeString(file, users.replaceAll("#.*\n", ""));
+    assertThat(runCommand(directory, "check"))
+        .contains(
+            "users.yaml: a running node applies a change only if",
+            "crosswind.yaml: a running node applies a change only if")
+        .endsWith(": valid\n");
+
+    Files.writeString(file, users.replace("others", "joined"));
+
+    assertThat(runCommand(directory, "check"))
+        .contains("public.joined is unavailable", "must qualify it, as in zips.id")
+        .endsWith("exit code 1");
   }
 
   @Test

@@ -65,9 +65,6 @@ class HiddenViewTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a transaction's own views resolve their inputs by name",
-      withExceptions = AssertionError.class)
   void uncommittedViewDoesNotReadAConfiguredTableThatHidesItsInput() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(1);
         Connection connection = cluster.connect(0, "root");

@@ -100,6 +100,24 @@ class OutdatedUsersFileTest {
   }
 
   @Test
+  void refusesLoginsAndOpenSessionsWhileTheFileIsEmpty() throws IOException, SQLException {
+    Path file = getUsersFile(1);
+    String originalText = Files.readString(file);
+    try (var connection = cluster.connect(1, "root")) {
+      try {
+        Files.writeString(file, "");
+
+        assertThat(readTable("root", "salaries")).isEqualTo("57P03");
+        assertThatCode(() -> TestCluster.queryRows(connection, "TABLE salaries"))
+            .hasMessageContaining("users file has no readable entry");
+      } finally {
+        Files.writeString(file, originalText);
+      }
+      assertThat(TestCluster.queryRows(connection, "TABLE salaries")).hasSize(1);
+    }
+  }
+
+  @Test
   void sendsTheSameSaltForAnUnknownUserFromEachNodeAndAfterARestart() throws IOException {
     await()
         .atMost(TIMEOUT)
