@@ -16,8 +16,7 @@ public enum Rewrite {
   TOP_N_PUSHDOWN,
   JAVA_OPERATORS,
   CHUNKING,
-  GATEWAY_FILTER,
-  LATE_FETCH;
+  GATEWAY_FILTER;
 
   /** The option name that disables every rewrite. */
   public static final String ALL = "all";
