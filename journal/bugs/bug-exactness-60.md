@@ -17,3 +17,5 @@
 **Partly undone** for [exactness-71](bug-exactness-71.md), [exactness-72](bug-exactness-72.md) and [exactness-80](bug-exactness-80.md).
 
 **A wrong test.** One case of `subquery-order.sql` filtered a sorted `WITH` query with `EXISTS`. With mixed versions, the reference itself returned those rows unsorted, so the case now filters with a correlated `count`.
+
+**Later.** The final rows of a `UNION ALL`, and a `LIMIT` above one, have keys now: see [the order of a union](../planner-union-order.md). The other orders are a stated limit.

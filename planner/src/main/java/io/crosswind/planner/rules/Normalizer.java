@@ -36,12 +36,12 @@ public final class Normalizer {
   /** Binds the query of {@code request} and applies the rules. */
   public static Relation normalize(PlanningRequest request, VariableAllocator allocator) {
     var normalizer = new Normalizer(QueryBinder.bindQuery(request, allocator), request, allocator);
-    normalizer.applyRules();
+    normalizer.applyRules(/* isResult= */ true);
     // A second application would add a second reduction.
     if (normalizer.isEnabled(Rewrite.SUBQUERY_FLATTENING)
         && normalizer.hasOperator(ArrayJoins::isCandidate)) {
       normalizer.applyRule(new ArrayJoins(allocator)::expandArrays);
-      normalizer.applyRules();
+      normalizer.applyRules(/* isResult= */ false);
     }
     return OutputFunctions.formatResult(normalizer.relation, request.catalog(), allocator);
   }
@@ -49,7 +49,7 @@ public final class Normalizer {
   /** Keeps the columns of {@code subtree}, which may have free variables and common tables. */
   public static Relation applyRules(
       Relation subtree, PlanningRequest request, VariableAllocator allocator) {
-    return new Normalizer(subtree, request, allocator).applyRules();
+    return new Normalizer(subtree, request, allocator).applyRules(/* isResult= */ false);
   }
 
   /**
@@ -64,7 +64,12 @@ public final class Normalizer {
         allocator);
   }
 
-  private Relation applyRules() {
+  /** {@code isResult} tells whether the relation is a whole query that no rule has changed. */
+  private Relation applyRules(boolean isResult) {
+    boolean isTopLevelUnion = ResultUnions.isTopLevelUnion(relation);
+    // The fallback plan is one statement, in which PostgreSQL appends the branches in order, and
+    // evaluates none beyond a LIMIT.
+    boolean isFallback = !isEnabled(Rewrite.ALL);
     var constraints = new Constraints(request.catalog());
     applyRule(new ColumnPruner(/* keepsNestedOrder= */ true)::pruneColumns);
     applyRule(ExpressionSimplifier::simplifyExpressions);
@@ -76,7 +81,11 @@ public final class Normalizer {
     pushPredicates(false);
     // No condition moves below the row numbers that this rule adds, so it follows the pushdown.
     applyRule(each -> SortKeyPropagator.propagateKeys(each, constraints, allocator));
-    if (!isEnabled(Rewrite.ALL)) {
+    if (isResult && !isFallback) {
+      applyRule(
+          each -> SortKeyPropagator.sortUnionResult(each, isTopLevelUnion, constraints, allocator));
+    }
+    if (isFallback) {
       applyRule(each -> Relations.rewrite(each, LateConditions::addBarrier));
       applyRule(each -> Relations.rewrite(each, LateConditions::preserveJoinOrder));
     }
@@ -95,7 +104,7 @@ public final class Normalizer {
       applyRule(new PartitionPruner(request.catalog())::prunePartitions);
     }
     simplifyOperators();
-    applyRule(new ColumnPruner()::pruneColumns);
+    applyRule(new ColumnPruner(/* keepsNestedOrder= */ isFallback)::pruneColumns);
     simplifyOperators();
     if (isEnabled(Rewrite.TOP_N_PUSHDOWN) && hasOperator(Relations::isBarrier)) {
       applyRule(each -> Relations.rewrite(each, Barriers::pushComparisons));

@@ -35,14 +35,19 @@ import io.crosswind.planner.algebra.WindowFrame;
 import io.crosswind.planner.algebra.WindowFrame.Bound;
 import io.crosswind.planner.algebra.WindowFrame.BoundKind;
 import io.crosswind.planner.dataflow.Orderings;
+import io.crosswind.planner.schema.ValueType;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives an operator that observes the order of its input that order as its own sort keys. Joins,
@@ -68,6 +73,13 @@ final class SortKeyPropagator {
   private final BiPredicate<Relation, SortedRows> needsKeys;
   private final Map<Integer, SortedRows> definitionsByTableId = new HashMap<>();
   private boolean hasAddedKeys;
+
+  /** Null unless the keys are for the rows of the result. Every UNION ALL has keys then. */
+  private @Nullable ResultUnions resultUnions;
+
+  /** A sort column of a union, which the inputs with such a key at {@code keyIndex} share. */
+  private record KeyColumn(
+      int keyIndex, ValueType type, boolean isDescending, boolean areNullsFirst) {}
 
   /**
    * @param relation has the original columns, followed by the other variables of {@code keys}
@@ -110,6 +122,28 @@ final class SortKeyPropagator {
     return new SortKeyPropagator(constraints, allocator, (_, _) -> true).addKeys(operator);
   }
 
+  /**
+   * Sorts a result that comes from a UNION ALL by branch, and then by each branch's own keys.
+   *
+   * @param isTopLevelUnion if false, the result is sorted only if one of the branches is
+   */
+  static Relation sortUnionResult(
+      Relation root,
+      boolean isTopLevelUnion,
+      Constraints constraints,
+      VariableAllocator allocator) {
+    var unions = new ResultUnions(root);
+    if (!unions.followsUnion(root) || !(isTopLevelUnion || unions.hasSortedBranch(root))) {
+      return root;
+    }
+    var propagator = new SortKeyPropagator(constraints, allocator, (_, _) -> false);
+    propagator.resultUnions = unions;
+    SortedRows rows = propagator.deriveKeys(root);
+    return Relations.project(
+        rows.mayLoseOrder() ? new Sort(rows.relation(), rows.keys()) : rows.relation(),
+        root.columns());
+  }
+
   private Relation rewriteSubtree(Relation relation) {
     if (relation instanceof With with) {
       return rewriteWith(with);
@@ -123,21 +157,32 @@ final class SortKeyPropagator {
 
   private Relation rewriteWith(With with) {
     int tableId = with.tableId();
-    Relation definition = rewriteSubtree(with.definition());
-    SortedRows sorted = deriveKeys(definition);
+    SortedRows sorted = deriveKeys(rewriteSubtree(with.definition()));
     definitionsByTableId.put(tableId, sorted);
-    Relation body = rewriteSubtree(with.body());
-    return !sorted.keys().isEmpty()
-        ? new With(
-            tableId,
-            sorted.relation(),
-            Relations.rewrite(
+    return createWith(tableId, sorted, rewriteSubtree(with.body()));
+  }
+
+  /** Gives each scan in {@code body} the key columns of {@code definition}. */
+  private With createWith(int tableId, SortedRows definition, Relation body) {
+    return new With(
+        tableId,
+        definition.relation(),
+        definition.keys().isEmpty()
+            ? body
+            : Relations.rewrite(
                 body,
                 each ->
                     each instanceof CommonTableScan scan && scan.tableId() == tableId
-                        ? Relations.project(extendScan(scan, sorted).relation(), scan.columns())
-                        : each))
-        : new With(tableId, definition, body);
+                        ? Relations.project(extendScan(scan, definition).relation(), scan.columns())
+                        : each));
+  }
+
+  private SortedRows deriveResultWithKeys(With with) {
+    SortedRows definition = deriveKeys(with.definition());
+    definitionsByTableId.put(with.tableId(), definition);
+    SortedRows body = deriveKeys(with.body());
+    return new SortedRows(
+        createWith(with.tableId(), definition, body.relation()), body.keys(), body.mayLoseOrder());
   }
 
   private Scalar sortArray(Scalar scalar) {
@@ -240,6 +285,10 @@ final class SortKeyPropagator {
     SortedRows rows =
         switch (relation) {
           case Sort sort -> new SortedRows(sort, sort.order(), false);
+          case Limit limit
+              when resultUnions != null && !limit.isBarrier() && resultUnions.followsUnion(limit) ->
+              deriveLimitedUnionKeys(limit, resultUnions);
+          case With with when resultUnions != null -> deriveResultWithKeys(with);
           case Limit limit when limit.count().equals(Constant.ofBigint(1)) && !limit.hasTies() ->
               SortedRows.ofUnordered(limit);
           case Limit limit when !limit.order().isEmpty() ->
@@ -374,40 +423,84 @@ final class SortKeyPropagator {
                 right, each -> each instanceof Limit limit && !limit.isBarrier()));
   }
 
-  /** Sorts by the index of the input, then by its keys, which are NULL in the other inputs. */
+  /** Returns a top-N over the first rows of each branch. */
+  private SortedRows deriveLimitedUnionKeys(Limit limit, ResultUnions unions) {
+    OptionalLong rowGoal = Relations.findRowGoal(limit);
+    SortedRows input =
+        deriveKeys(
+            rowGoal.isPresent()
+                ? unions.limitBranches(limit.input(), rowGoal.getAsLong())
+                : limit.input());
+    return new SortedRows(
+        new Limit(input.relation(), input.keys(), limit.offset(), limit.count(), false),
+        input.keys(),
+        false);
+  }
+
+  /** Numbers the rows of an ordered branch that has no keys which every stage can compare. */
+  private SortedRows deriveResultBranchKeys(Relation branch) {
+    SortedRows rows = deriveKeys(branch);
+    boolean needsNumbers =
+        rows.keys().isEmpty()
+            ? Orderings.isOrdered(branch) && !hasAtMostOneRow(branch)
+            : !rows.mayLoseOrder()
+                && !rows.keys().stream()
+                    .allMatch(key -> Types.isOrderedScalar(key.variable().type()));
+    return needsNumbers ? numberRows(branch) : rows;
+  }
+
+  /** Sorts by the index of the input, then by its keys. A key that an input lacks is NULL there. */
   private SortedRows deriveUnionKeys(SetOperation union) {
-    List<SortedRows> branches = union.inputs().stream().map(input -> deriveKeys(input)).toList();
-    int keyCount = branches.stream().mapToInt(branch -> branch.keys().size()).sum();
+    List<SortedRows> branches =
+        union.inputs().stream()
+            .map(input -> resultUnions == null ? deriveKeys(input) : deriveResultBranchKeys(input))
+            .toList();
+    List<KeyColumn> keyColumns =
+        branches.stream()
+            .flatMap(branch -> mapKeyColumns(branch).keySet().stream())
+            .distinct()
+            .sorted(Comparator.comparingInt(KeyColumn::keyIndex))
+            .toList();
     // The rows of an input without keys tie, and a sort may reorder them.
     boolean hasUnorderedInput =
         branches.stream()
             .anyMatch(branch -> branch.keys().isEmpty() && !hasAtMostOneRow(branch.relation()));
-    if (hasUnorderedInput || keyCount == 0 || keyCount > MAX_UNION_KEY_COUNT) {
+    if (keyColumns.size() > MAX_UNION_KEY_COUNT
+        || (resultUnions == null && (hasUnorderedInput || keyColumns.isEmpty()))) {
       return SortedRows.ofUnordered(union);
     }
     List<SortKey> keys = new ArrayList<>();
     keys.add(new SortKey(allocator.createVariable(Types.BIGINT), false, false));
-    List<Variable> branchKeys = new ArrayList<>();
-    for (SortedRows branch : branches) {
-      for (SortKey key : branch.keys()) {
-        branchKeys.add(key.variable());
-        keys.add(replaceVariable(key, allocator.createVariable(key.variable().type())));
-      }
+    for (KeyColumn key : keyColumns) {
+      keys.add(
+          new SortKey(
+              allocator.createVariable(key.type()), key.isDescending(), key.areNullsFirst()));
     }
     List<Relation> inputs = new ArrayList<>();
     for (int index = 0; index < branches.size(); index++) {
-      Relation branch = branches.get(index).relation();
+      Map<KeyColumn, Scalar> ownKeys = mapKeyColumns(branches.get(index));
       List<Scalar> values = new ArrayList<>(union.inputs().get(index).columns());
       values.add(Constant.ofBigint(index));
-      branchKeys.forEach(
-          key -> values.add(branch.columns().contains(key) ? key : new Constant(null, key.type())));
+      keyColumns.forEach(
+          key -> values.add(ownKeys.getOrDefault(key, new Constant(null, key.type()))));
       List<Variable> columns =
           values.stream().map(value -> allocator.createVariable(value.type())).toList();
-      inputs.add(OperatorSimplifier.assignColumns(branch, columns, values));
+      inputs.add(OperatorSimplifier.assignColumns(branches.get(index).relation(), columns, values));
     }
     List<Variable> columns = new ArrayList<>(union.columns());
     columns.addAll(Lists.transform(keys, SortKey::variable));
     return new SortedRows(new SetOperation(union.operator(), inputs, columns), keys, true);
+  }
+
+  private static Map<KeyColumn, Scalar> mapKeyColumns(SortedRows branch) {
+    Map<KeyColumn, Scalar> values = new LinkedHashMap<>();
+    for (SortKey key : branch.keys()) {
+      values.put(
+          new KeyColumn(
+              values.size(), key.variable().type(), key.isDescending(), key.areNullsFirst()),
+          key.variable());
+    }
+    return values;
   }
 
   private static boolean hasAtMostOneRow(Relation relation) {

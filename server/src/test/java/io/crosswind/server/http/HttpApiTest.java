@@ -111,6 +111,18 @@ class HttpApiTest {
   }
 
   @Test
+  void returnsTheBranchesOfAUnionInOrder() throws IOException {
+    String body =
+        """
+        {"sql": "(SELECT id FROM orders WHERE id <= 4 ORDER BY id DESC) UNION ALL SELECT 0 UNION ALL (SELECT id FROM orders WHERE id <= 3 ORDER BY id % 3)"}
+        """;
+    String path = first.waitForQuery(first.sendRequest("POST", "/v1/queries", body));
+    assertThat(first.getPath(path + "/results").parseJson().get("rows"))
+        .extracting(row -> row.get(0).asInt())
+        .containsExactly(4, 3, 2, 1, 0, 3, 1, 2);
+  }
+
+  @Test
   void bindsNumbersAsTheyAreWritten() throws IOException {
     String body = "{\"sql\": \"SELECT $1::text, $2::float8\", \"parameters\": [0.00000025, -0.0]}";
     String path = first.waitForQuery(first.sendRequest("POST", "/v1/queries", body));

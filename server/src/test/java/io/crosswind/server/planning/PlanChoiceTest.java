@@ -133,7 +133,9 @@ class PlanChoiceTest {
 
   @Test
   void givesEachVolatileBranchItsOwnStages() {
-    Plan plan = createPlan("SELECT random() FROM users UNION ALL SELECT random() FROM users");
+    Plan plan =
+        createPlan(
+            "SELECT r FROM (SELECT random(), 1 FROM users UNION ALL SELECT random(), 1 FROM users) u (r, n)");
     assertThat(plan.result().producerIds()).hasSize(2).doesNotHaveDuplicates();
   }
 

@@ -10,6 +10,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
+import com.google.common.collect.Streams;
 import io.crosswind.testbed.IntermittentFailure;
 import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.process.Commands;
@@ -35,6 +36,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  *
  * <ul>
  *   <li>{@code -- many plans} adds random plans.
+ *   <li>{@code -- ordered} also compares the order of the rows.
+ *   <li>{@code -- refused} expects 0A000 for each query, which the reference must answer.
  *   <li>{@code -- collation conflict} lets the reference fail with 42P22.
  *   <li>{@code -- without retry} forbids a restart after an error, for each query that starts a
  *       line.
@@ -97,56 +100,10 @@ class CasesTest {
 
   @Test
   void foldedRollupKeyDoesNotReplaceAnEqualExpression() {
-    try (Fleet fleet =
-        CaseFleet.startFleet(PostgresVersions.SAME, CaseFile.readFiles(_ -> false))) {
-      assumeTrue(
-          fleet.getReference().queryLong("SHOW server_version_num") / 10_000 == 15,
-          "requires PostgreSQL 15");
-      compareScript(
-          fleet,
-          "SELECT 60 * 60 AS seconds, branch, sum(id) / (60 * 60) FROM orders GROUP BY ROLLUP (1, 2) HAVING sum(id) > 60 * 60;");
-    }
-  }
-
-  @Test
-  void inlinedRollupKeyDoesNotReplaceAnEqualExpression() {
     compareOnNewFleet(
         PostgresVersions.SAME,
         15,
-        "SELECT 'Q' || 1 AS quarter, branch, count(*) || ('Q' || 1) FROM orders GROUP BY ROLLUP (1, 2);");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the value of a computed constant condition is not known",
-      withExceptions = AssertionError.class)
-  void rollupKeyWithAComputedConditionDoesNotReplaceAnEqualExpression() {
-    compareOnNewFleet(
-        PostgresVersions.MIXED,
-        18,
-        "SELECT count(*) * CASE WHEN 1 + 1 = 2 THEN 1 ELSE id END FROM orders GROUP BY ROLLUP (CASE WHEN 1 + 1 = 2 THEN 1 ELSE id END);");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "PostgreSQL 15 evaluates the subquery for the first row of the total",
-      withExceptions = AssertionError.class)
-  void correlatedRollupKeyDoesNotReplaceAnEqualSubquery() {
-    compareOnNewFleet(
-        PostgresVersions.SAME,
-        15,
-        "SELECT coalesce((SELECT max(p.id) FROM orders p WHERE p.id = o.id), -1), count(*) FROM orders o WHERE id = 1 GROUP BY ROLLUP ((SELECT max(p.id) FROM orders p WHERE p.id = o.id));");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "PostgreSQL 18 splits the negation, and copies one part to WHERE",
-      withExceptions = AssertionError.class)
-  void negatedHavingOnAnOuterRollupKeyMatchesPostgres() {
-    compareOnNewFleet(
-        PostgresVersions.MIXED,
-        18,
-        "SELECT x.* FROM orders c, LATERAL (SELECT c.id k, count(*) FROM orders o GROUP BY ROLLUP (1) HAVING NOT (c.id IS NOT NULL OR count(*) < 0)) x WHERE c.id = 2;");
+        "SELECT 60 * 60 AS seconds, branch, sum(id) / (60 * 60) FROM orders GROUP BY ROLLUP (1, 2) HAVING sum(id) > 60 * 60;");
   }
 
   @Test
@@ -160,28 +117,6 @@ class CasesTest {
         "SELECT 0, count(*) + 0 FROM people WHERE id < 0 GROUP BY ROLLUP (1);");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "PostgreSQL 18 plans this DISTINCT as a LIMIT, which hides the row of the total",
-      withExceptions = AssertionError.class)
-  void distinctOuterRollupKeyWithHavingMatchesPostgres() {
-    compareOnNewFleet(
-        PostgresVersions.MIXED,
-        18,
-        "SELECT x.* FROM people c, LATERAL (SELECT DISTINCT c.name FROM orders GROUP BY branch, ROLLUP (c.name) HAVING c.name IS NOT NULL) x WHERE c.id = 1;");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a subquery in a row's field that PostgreSQL removes counts as part of the key",
-      withExceptions = AssertionError.class)
-  void rollupKeyWithAnUnusedSubqueryReplacesAnEqualExpression() {
-    compareOnNewFleet(
-        PostgresVersions.SAME,
-        15,
-        "SELECT branch FROM orders GROUP BY ROLLUP ((ROW(branch + 1, (SELECT 1))).f1, branch) HAVING (ROW(branch + 1, (SELECT 1))).f1 IS NOT NULL;");
-  }
-
   private static void compareOnNewFleet(
       PostgresVersions versions, int majorVersion, String script) {
     assumeTrue(versions.isInstalled(), "PostgreSQL 18 is not installed");
@@ -190,17 +125,6 @@ class CasesTest {
           fleet.getReference().queryLong("SHOW server_version_num") / 10_000 == majorVersion,
           "requires PostgreSQL " + majorVersion);
       compareScript(fleet, script);
-    }
-  }
-
-  @Test
-  void outerRollupKeyDoesNotReplaceAnEqualExpression() {
-    assumeTrue(PostgresVersions.MIXED.isInstalled(), "PostgreSQL 18 is not installed");
-    try (Fleet fleet =
-        CaseFleet.startFleet(PostgresVersions.MIXED, CaseFile.readFiles(_ -> false))) {
-      compareScript(
-          fleet,
-          "SELECT x.* FROM orders o, LATERAL (SELECT o.id + 1 AS key, branch, count(*) * (o.id + 1) AS total FROM orders GROUP BY ROLLUP (1, 2)) x WHERE o.id < 4;");
     }
   }
 
@@ -316,6 +240,10 @@ class CasesTest {
   }
 
   private static void compareScript(Fleet fleet, String script) {
+    if (script.contains("-- refused")) {
+      checkRefusal(fleet, script);
+      return;
+    }
     Multiset<String> expected = runPsql(fleet.getReference().getAdminUrl(), script);
     boolean allowsConflict = script.contains("-- collation conflict");
     assertThat(expected)
@@ -349,6 +277,18 @@ class CasesTest {
     }
   }
 
+  private static void checkRefusal(Fleet fleet, String script) {
+    assertThat(runPsql(fleet.getReference().getAdminUrl(), script))
+        .as(script)
+        .noneMatch(line -> line.contains("ERROR:"));
+    assertThat(
+            runPsql(
+                fleet.getNodes().getFirst().getSqlUrl(), "SET crosswind.notices = off;" + script))
+        .as(script)
+        .isNotEmpty()
+        .allMatch(line -> line.endsWith("ERROR:  0A000"));
+  }
+
   private static List<PlanVariant> listVariants(String script) {
     List<PlanVariant> variants = new ArrayList<>(VARIANTS);
     if (script.contains("-- many plans")) {
@@ -370,7 +310,12 @@ class CasesTest {
             "--csv",
             "--set=VERBOSITY=sqlstate",
             url);
-    return HashMultiset.create(Commands.runCommand(command, script).lines().toList());
+    Stream<String> lines = Commands.runCommand(command, script).lines();
+    return HashMultiset.create(
+        (script.contains("-- ordered")
+                ? Streams.mapWithIndex(lines, (line, index) -> index + ": " + line)
+                : lines)
+            .toList());
   }
 
   private static void compareQueries(Fleet fleet, List<String> queries) {

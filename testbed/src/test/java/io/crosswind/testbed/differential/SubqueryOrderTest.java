@@ -35,7 +35,6 @@ class SubqueryOrderTest {
   }
 
   @Test
-  @ExpectedToFail(value = "no sort keys are added", withExceptions = AssertionError.class)
   void keepsTheOrderOfTheFinalRows() {
     compareOrderedRows("SELECT id FROM " + UNION_ROWS);
   }
@@ -57,7 +56,6 @@ class SubqueryOrderTest {
   }
 
   @Test
-  @ExpectedToFail(value = "no sort keys are added", withExceptions = AssertionError.class)
   void keepsTheOrderForALimitWhoseInputCanFail() {
     compareOrderedRows("SELECT id FROM " + UNION_ROWS + " WHERE 1000 / (id + 1) > 0 LIMIT 3");
   }
@@ -70,7 +68,6 @@ class SubqueryOrderTest {
   }
 
   @Test
-  @ExpectedToFail(value = "no sort keys are added", withExceptions = AssertionError.class)
   void keepsTheOrderForALimitAboveAUnion() {
     compareOrderedRows("SELECT id FROM " + UNION_ROWS + " LIMIT 2");
   }
