@@ -23,3 +23,5 @@ and uses the logical locale. Any other constraint refuses each new value with 0A
 
 **Cost.** A valid value is refused if only the source can check it; `ALTER ... TYPE` to the base type lifts that. If any imported domain lacks a
 constraint, each write takes one more local lookup; not measured. A schema from an older cache lacks the new constraints until its source is reached.
+
+**Closed by a refusal.** `InexactConstructs` refuses a literal, a parameter, a cast through text and a conversion of JSON or XML whose type contains such a domain, at any depth. An empty array is accepted. The rule also holds for the query of a write, which can still assign values of the base type.

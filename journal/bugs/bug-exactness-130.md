@@ -1,4 +1,4 @@
-# exactness-130: a `ROLLUP` key with unused columns replaces equal expressions (partly open)
+# exactness-130: a `ROLLUP` key with unused columns replaces equal expressions
 
 **Found by** an independent test of the fix in bug-exactness-121.md. 0.2.0 has it too.
 
@@ -13,3 +13,5 @@
 **Test.** `grouping.sql`. `CasesTest.rollupKeyWithAComputedConditionDoesNotReplaceAnEqualExpression` is expected to fail.
 
 **Cost.** A `count(*)` for each such key, on 18.
+
+**Closed by a refusal.** Each wave of fixes copied more of `eval_const_expressions`, and left a rarer case. `ConstantFolding` (305 lines) is deleted. `GroupKeyClassifier` recognizes only the two certain classes: literals under immutable calls, and keys that keep a column for any values of their constants. Another key cannot be repeated in an expression (0A000), unless it is in every grouping set. Refusing all constant keys was tried, and caught `SELECT 0, k ... ROLLUP (1, 2) HAVING count(*) > 0`. The expected failures are `-- refused` scripts of `grouping.sql` now.

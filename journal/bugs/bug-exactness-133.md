@@ -1,4 +1,4 @@
-# exactness-133: `HAVING` on an outer `ROLLUP` key gives another count (partly open)
+# exactness-133: `HAVING` on an outer `ROLLUP` key gives another count
 
 **Found by** an independent test of the fix in bug-exactness-121.md. 0.2.0 has it too.
 
@@ -13,3 +13,5 @@
 **Test.** `grouping.sql`. `CasesTest.negatedHavingOnAnOuterRollupKeyMatchesPostgres` is expected to fail.
 
 **Cost.** None.
+
+**Closed by a refusal.** A key that reads only outer columns, and that some grouping set lacks, fails with 0A000. `listRowConditions` is deleted. One difference stays as a limit: over no rows, PostgreSQL 18.6 returns NULL for `count(*) + 0` beside the key `0`, and Crosswind returns the total of PostgreSQL 15.

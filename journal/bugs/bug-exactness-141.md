@@ -13,3 +13,5 @@
 **Cost.** One `num_nulls` call for each such value and outer column. A branch with such a value is evaluated for each outer row.
 
 **Still open.** Other uncorrelated volatile parts of a correlated subquery can be evaluated once: a subquery in its `FROM`, or a `UNION` branch's condition, window or set-returning call. Whether PostgreSQL repeats them depends on its plan, because it may materialize them. No fix was tried. `VolatileValuesTest` has an expected failure.
+
+**Closed by a refusal.** `VolatileValues.checkInputs` refuses an input that calls a volatile function and has no outer reference, below an operator that has one. A `WITH` query is exempt, because PostgreSQL evaluates it once under every plan. This catches `EXISTS` over an inline `ORDER BY random() LIMIT n`; the error names `WITH`. `volatility.sql` has both sides.

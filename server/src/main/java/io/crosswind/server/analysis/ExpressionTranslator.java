@@ -159,7 +159,7 @@ final class ExpressionTranslator {
   }
 
   /** An IN list of rows nests one OR for each row, too deeply for a recursive translation. */
-  static List<TreeNode> listBooleanOperands(TreeNode node, Scope scope) {
+  private static List<TreeNode> listBooleanOperands(TreeNode node, Scope scope) {
     String operator = node.getString("boolop");
     Deque<TreeNode> operands = new ArrayDeque<>(node.getNodes("args"));
     while (!operator.equals("not")

@@ -1,6 +1,8 @@
 package io.crosswind.server.analysis;
 
 import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +33,7 @@ final class GroupKeyMatcher {
 
   private final Scope scope;
   private final List<Map.Entry<TreeNode, Scalar>> keys = new ArrayList<>();
+  private final List<TreeNode> unrepeatableKeys = new ArrayList<>();
   private boolean isDisabled;
 
   GroupKeyMatcher(Scope scope) {
@@ -40,6 +43,11 @@ final class GroupKeyMatcher {
   /** Makes {@code key} the translation of each expression that equals {@code expression}. */
   void addKey(TreeNode expression, Scalar key) {
     keys.add(Map.entry(expression, key));
+  }
+
+  /** Refuses each expression that equals {@code expression}. */
+  void addUnrepeatableKey(TreeNode expression) {
+    unrepeatableKeys.add(expression);
   }
 
   /**
@@ -76,6 +84,13 @@ final class GroupKeyMatcher {
         if (areEquivalent(key.getKey(), expression)) {
           return key.getValue();
         }
+      }
+      if (unrepeatableKeys.stream().anyMatch(key -> areEquivalent(key, expression))) {
+        throw new QueryException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "a key of ROLLUP, CUBE or GROUPING SETS cannot be repeated in another expression if it"
+                + " has a subquery or its value may not depend on a column; compute the key in a"
+                + " subquery in FROM, and group by that subquery's column");
       }
     }
     return null;

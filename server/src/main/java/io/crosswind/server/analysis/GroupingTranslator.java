@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.crosswind.planner.algebra.AggregateCall;
 import io.crosswind.planner.algebra.Relation;
@@ -13,16 +12,13 @@ import io.crosswind.planner.algebra.Relation.Values;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
-import io.crosswind.planner.algebra.Scalar.Case;
-import io.crosswind.planner.algebra.Scalar.Comparator;
-import io.crosswind.planner.algebra.Scalar.Comparison;
-import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
-import io.crosswind.server.analysis.ConstantFolding.Kind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -54,15 +50,12 @@ final class GroupingTranslator {
   /** The keys that are expressions of dependent columns which cannot be keys themselves. */
   private final List<Variable> computedKeys = new ArrayList<>();
 
-  /** The results of {@code count(*)} that the replacements of keys read. */
-  private final List<Variable> rowCounts = new ArrayList<>();
-
-  private final List<Key> groupKeys = new ArrayList<>();
+  private Collection<Set<Variable>> sets = List.of(Set.of());
   private Relation input = Values.SINGLE_ROW;
   private Set<Variable> ungroupedColumns = Set.of();
 
   /** {@code variable} is the column of the aggregation that has {@code value}. */
-  private record Key(TreeNode node, Scalar value, Variable variable, Kind kind) {}
+  private record Key(TreeNode node, Scalar value, Variable variable) {}
 
   GroupingTranslator(TreeTranslator translator, Scope scope) {
     this.translator = translator;
@@ -71,6 +64,7 @@ final class GroupingTranslator {
 
   /** Each clause has its own key, because grouping sets tell equal expressions apart. */
   void translateKeys(Relation relation) {
+    List<Key> keys = new ArrayList<>();
     for (TreeNode clause : scope.query.getNodes("groupClause")) {
       int reference = clause.getInt("tleSortGroupRef");
       TreeNode node =
@@ -86,15 +80,36 @@ final class GroupingTranslator {
         key = scope.aggregateInputs.getLast().variable();
       }
       scope.groupKeys.put(reference, key);
-      groupKeys.add(new Key(node, value, key, classifyKey(node)));
+      keys.add(new Key(node, value, key));
     }
-    for (Key key : groupKeys) {
-      findReplacement(key, relation)
-          .ifPresent(replacement -> scope.keyMatcher.addKey(key.node(), replacement));
+    for (TreeNode node : scope.query.getNodes("groupingSets")) {
+      sets = multiplySets(sets, expandSets(node));
     }
+    keys.forEach(key -> registerKey(key, relation));
   }
 
-  private Kind classifyKey(TreeNode node) {
+  /**
+   * Decides what an expression that equals {@code key} means. It is the key, which is NULL in the
+   * totals, if PostgreSQL's planner leaves a column in it. A constant is evaluated for each use.
+   */
+  private void registerKey(Key key, Relation relation) {
+    Set<Variable> variables = Scalars.listVariables(key.value());
+    boolean readsOwnColumn = !Collections.disjoint(variables, relation.columns());
+    if (!scope.query.hasField("groupingSets")
+        || sets.stream().allMatch(set -> set.contains(key.variable()))) {
+      if (readsOwnColumn || Scalars.isVolatile(key.value()) || Scalars.returnsSet(key.value())) {
+        scope.keyMatcher.addKey(key.node(), key.variable());
+      }
+      return;
+    }
+    if (!readsOwnColumn && !variables.isEmpty()) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a key of ROLLUP, CUBE or GROUPING SETS that reads only columns of an outer query is not"
+              + " supported; remove it from GROUP BY, or select it in a subquery in FROM and group"
+              + " by that subquery's column");
+    }
+    TreeNode node = key.node();
     TreeNode expression =
         isGroupReference(node)
             ? scope
@@ -102,7 +117,12 @@ final class GroupingTranslator {
                 .getNodes("groupexprs")
                 .get(node.getInt("varattno") - 1)
             : node;
-    return ConstantFolding.classifyExpression(expression, translator, scope);
+    var classifier = new GroupKeyClassifier(translator);
+    if (classifier.isComputedPerRow(expression)) {
+      scope.keyMatcher.addKey(node, key.variable());
+    } else if (!classifier.isConstant(expression)) {
+      scope.keyMatcher.addUnrepeatableKey(node);
+    }
   }
 
   /** From PostgreSQL 18 on, the parser replaces each use of a key with a VAR of a GROUP entry. */
@@ -110,63 +130,6 @@ final class GroupingTranslator {
     return node.hasTag("VAR")
         && node.getInt("varlevelsup") == 0
         && scope.getEntry(node.getInt("varno")).hasField("groupexprs");
-  }
-
-  /**
-   * Returns the value of an expression that equals {@code key}, or empty if that is translated like
-   * any other. If PostgreSQL evaluates each use, a grouping set makes only the key's own target
-   * NULL.
-   */
-  private Optional<Scalar> findReplacement(Key key, Relation relation) {
-    Scalar value = key.value();
-    Set<Variable> columns =
-        Sets.intersection(Scalars.listVariables(value), Set.copyOf(relation.columns()));
-    if (Scalars.isVolatile(value)
-        || Scalars.returnsSet(value)
-        || !isEvaluatedPerUse(key, columns)) {
-      return Optional.of(key.variable());
-    }
-    if (columns.isEmpty() || key.kind() == Kind.SUBQUERY || Scalars.hasSubquery(value)) {
-      // The uses of a replacement would share the variables of its subqueries.
-      return scope.groupKeys.values().containsAll(columns)
-          ? Optional.empty()
-          : Optional.of(key.variable());
-    }
-    // Constant folding removes these columns, which may not exist above the aggregation.
-    Scalar folded =
-        Scalars.substitute(value, Maps.toMap(columns, column -> new Constant(null, column.type())));
-    return Optional.of(isGroupReference(key.node()) ? createNullOverNoRows(folded) : folded);
-  }
-
-  /** PostgreSQL 18 computes {@code value} for each input row, so a group without rows has NULL. */
-  private Scalar createNullOverNoRows(Scalar value) {
-    Variable rowCount = translator.allocator.createVariable(Types.BIGINT);
-    scope.aggregateCalls.add(AggregateCall.of(rowCount, Routine.ofFunction("count")));
-    rowCounts.add(rowCount);
-    return new Case(
-        List.of(new Comparison(Comparator.GREATER, rowCount, Constant.ofBigint(0))),
-        List.of(value, new Constant(null, value.type())),
-        value.type());
-  }
-
-  /**
-   * Returns whether PostgreSQL evaluates each expression that equals {@code key} separately. From
-   * version 18 on, it does if the folded key reads no column of this query level. Earlier versions
-   * do if it is a constant or has a subquery or an outer aggregate.
-   *
-   * @param columns the columns of this query level that the key reads before folding
-   */
-  private boolean isEvaluatedPerUse(Key key, Set<Variable> columns) {
-    boolean isGroupReference = isGroupReference(key.node());
-    if (columns.isEmpty()) {
-      return isGroupReference
-          || key.kind().isConstant()
-          || key.kind() == Kind.SUBQUERY
-          || Scalars.hasSubquery(key.value());
-    }
-    return scope.query.hasField("groupingSets")
-        && (key.kind().isConstant()
-            || key.kind() == (isGroupReference ? Kind.COLUMN_FREE : Kind.SUBQUERY));
   }
 
   void setInput(Relation relation) {
@@ -193,10 +156,7 @@ final class GroupingTranslator {
   }
 
   /** A direct argument of WITHIN GROUP is evaluated for each group, but can read only its keys. */
-  private Scalar resolveDirectArgument(Scalar directArgument) {
-    // It cannot read an aggregate, and does not affect the result over no rows.
-    Scalar argument =
-        Scalars.substitute(directArgument, Maps.toMap(rowCounts, _ -> Constant.ofBigint(1)));
+  private Scalar resolveDirectArgument(Scalar argument) {
     if (listUngroupedColumns(argument).stream().allMatch(GroupingTranslator::isGroupable)) {
       return resolveKeys(argument);
     }
@@ -256,10 +216,6 @@ final class GroupingTranslator {
                     .filter(column -> column.equals(dependentColumns.get(column))),
                 computedKeys.stream())
             .toList();
-    Collection<Set<Variable>> sets = List.of(Set.of());
-    for (TreeNode node : scope.query.getNodes("groupingSets")) {
-      sets = multiplySets(sets, expandSets(node));
-    }
     if (scope.query.isTrue("groupDistinct")) {
       sets = new LinkedHashSet<>(sets);
     }
@@ -279,14 +235,9 @@ final class GroupingTranslator {
         checkedKeys.add(setId);
       }
     }
-    List<Scalar> rowConditions = listRowConditions(conditions, sets);
-    List<Scalar> groupConditions = new ArrayList<>(conditions);
-    if (sets.stream().noneMatch(Set::isEmpty)) {
-      groupConditions.removeAll(rowConditions);
-    }
     Relation groups =
         new Aggregate(
-            Relations.filter(Relations.extend(input, scope.aggregateInputs), rowConditions),
+            Relations.extend(input, scope.aggregateInputs),
             ImmutableList.copyOf(Iterables.concat(scope.groupKeys.values(), dependentKeys)),
             hasSets
                 ? sets.stream()
@@ -303,32 +254,7 @@ final class GroupingTranslator {
                 PartitionKeyCheck.checkGroups(
                     translator, groups, checkedKeys, comparedColumns, table))
             .orElse(groups),
-        groupConditions);
-  }
-
-  /**
-   * Returns the {@code conditions} on an outer column that PostgreSQL 18 moves to WHERE, or copies
-   * there if a set is empty, although a set makes that column NULL. Its parser recognizes such a
-   * column as a key only if another key is not a column.
-   */
-  private List<Scalar> listRowConditions(List<Scalar> conditions, Collection<Set<Variable>> sets) {
-    Set<Variable> outerKeys = new HashSet<>();
-    Set<Variable> groupValues = new HashSet<>();
-    scope.aggregateCalls.forEach(call -> groupValues.add(call.variable()));
-    if (scope.query.isTrue("hasGroupRTE") && scope.query.hasField("groupingSets")) {
-      for (Key key : groupKeys) {
-        if (!sets.stream().allMatch(set -> set.contains(key.variable()))) {
-          (isGroupReference(key.node()) ? groupValues : outerKeys).add(key.variable());
-        }
-      }
-    }
-    return conditions.stream()
-        .filter(condition ->
-            !Collections.disjoint(Scalars.listVariables(condition), outerKeys)
-                && Collections.disjoint(Scalars.listVariables(condition), groupValues)
-                && !Scalars.hasSubquery(condition)
-                && !Scalars.isVolatile(condition))
-        .toList();
+        conditions);
   }
 
   private List<Set<Variable>> expandSets(TreeNode node) {

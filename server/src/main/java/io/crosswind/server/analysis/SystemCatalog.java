@@ -68,17 +68,15 @@ public final class SystemCatalog {
       SELECT typcollation <> 0, format_type(nullif(typbasetype, 0), typtypmod), typrelid
       FROM pg_type WHERE oid = $1::regtype\
       """;
-  private static final String IMMUTABLE_INPUT_SQL =
-      "SELECT provolatile = 'i' FROM pg_type t JOIN pg_proc p ON p.oid = typinput WHERE t.oid = $1";
-  private static final String IMMUTABLE_OUTPUT_SQL =
-      "SELECT provolatile = 'i' FROM pg_type t JOIN pg_proc p ON p.oid = typoutput WHERE t.oid = $1";
-  private static final String DOMAIN_CONSTRAINTS_SQL =
+  private static final String NESTED_TYPES_SQL =
       """
-      WITH RECURSIVE domain(id) AS (
+      WITH RECURSIVE nested (id) AS (
         SELECT $1::oid
-        UNION SELECT typbasetype FROM pg_type JOIN domain ON oid = id WHERE typtype = 'd')
-      SELECT FROM domain JOIN pg_type ON oid = id
-      WHERE typnotnull OR EXISTS (SELECT FROM pg_constraint WHERE contypid = id)\
+        UNION SELECT part_id FROM nested JOIN pg_type t ON t.oid = id, LATERAL (
+          SELECT greatest(typbasetype, typelem)
+          UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid
+          UNION ALL SELECT rngsubtype FROM pg_range WHERE id IN (rngtypid, rngmultitypid)) part (part_id))
+      SELECT id FROM nested ORDER BY id\
       """;
   private static final String COLLATION_SQL =
       "SELECT format('%s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = $1";
@@ -204,22 +202,10 @@ public final class SystemCatalog {
         type.name());
   }
 
-  boolean hasImmutableInput(long typeOid) {
-    return lookUp(SystemCatalog::hasTrueRow, IMMUTABLE_INPUT_SQL, typeOid);
-  }
-
-  boolean hasImmutableOutput(long typeOid) {
-    return lookUp(SystemCatalog::hasTrueRow, IMMUTABLE_OUTPUT_SQL, typeOid);
-  }
-
-  /** The row type of an uncommitted table has no row. */
-  private static boolean hasTrueRow(List<CommandResult.Row> rows) {
-    return rows.stream().anyMatch(row -> row.getBoolean(0));
-  }
-
-  /** Includes the constraints of the domain's base domains. */
-  boolean hasDomainConstraints(long typeOid) {
-    return lookUp(rows -> !rows.isEmpty(), DOMAIN_CONSTRAINTS_SQL, typeOid);
+  /** Returns the type, and those of its base, elements, fields and bounds at any depth. */
+  public List<Long> listNestedTypeOids(long typeOid) {
+    return lookUp(
+        rows -> rows.stream().map(row -> row.getLong(0)).toList(), NESTED_TYPES_SQL, typeOid);
   }
 
   Routine getFunction(long oid) {

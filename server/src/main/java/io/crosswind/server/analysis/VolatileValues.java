@@ -9,6 +9,7 @@ import io.crosswind.planner.algebra.Relation.SetOperator;
 import io.crosswind.planner.algebra.Relation.TableFunction;
 import io.crosswind.planner.algebra.Relation.Values;
 import io.crosswind.planner.algebra.Relation.Window;
+import io.crosswind.planner.algebra.Relation.With;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
@@ -16,10 +17,13 @@ import io.crosswind.planner.algebra.Scalar.Call;
 import io.crosswind.planner.algebra.Scalar.Case;
 import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Subquery;
+import io.crosswind.planner.algebra.Scalar.Template;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.Volatility;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,9 +42,7 @@ record VolatileValues(TreeTranslator translator) {
   /** Has no side effect, and PostgreSQL does not replace a column of it with a constant. */
   private static final Call ROW_MARKER =
       new Call(
-          createVolatileRoutine("clock_timestamp", "clock_timestamp"),
-          List.of(),
-          Types.TIMESTAMPTZ);
+          createVolatileRoutine("clock_timestamp", "row_marker"), List.of(), Types.TIMESTAMPTZ);
 
   private static Routine createVolatileRoutine(String name, String implementation) {
     return new Routine(
@@ -60,7 +62,42 @@ record VolatileValues(TreeTranslator translator) {
   }
 
   Relation correlateQuery(Relation query) {
-    return Relations.isVolatile(query) ? Relations.rewrite(query, this::correlateOperator) : query;
+    if (!Relations.isVolatile(query)) {
+      return query;
+    }
+    Relation result = Relations.rewrite(query, this::correlateOperator);
+    Relations.visit(result, VolatileValues::checkInputs);
+    return result;
+  }
+
+  /**
+   * Refuses an uncorrelated volatile input of a correlated operator. PostgreSQL evaluates it once
+   * or for each outer row, depending on its plan.
+   */
+  private static void checkInputs(Relation operator) {
+    if (operator instanceof With || Relations.listFreeVariables(operator).isEmpty()) {
+      return;
+    }
+    for (Relation input : Relations.listInputs(operator)) {
+      if (Relations.listFreeVariables(input).isEmpty()
+          && Relations.containsScalar(input, VolatileValues::isVolatileCall)) {
+        throw new QueryException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "a correlated subquery cannot read an uncorrelated subquery, view or set operation"
+                + " branch that calls a volatile function; move that part to WITH to evaluate it"
+                + " once, or make it read an outer column to evaluate it for each outer row");
+      }
+    }
+  }
+
+  private static boolean isVolatileCall(Scalar node) {
+    List<Routine> routines =
+        switch (node) {
+          case Call call when !call.equals(ROW_MARKER) -> List.of(call.routine());
+          case Template template -> template.routines();
+          default -> List.of();
+        };
+    return routines.stream().anyMatch(routine -> routine.volatility() == Volatility.VOLATILE);
   }
 
   private Relation correlateOperator(Relation operator) {

@@ -1,9 +1,12 @@
 package io.crosswind.server.local;
 
+import com.google.common.base.Splitter;
+import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.UserType;
+import io.crosswind.server.analysis.SystemCatalog;
 import io.crosswind.server.postgres.ArrayLiterals;
 import java.util.Collections;
 import java.util.HashMap;
@@ -11,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -32,6 +36,32 @@ record InexactConstructs(Map<Long, String> domainNames, Set<Long> localeFunction
       Pattern.compile(
           " :resulttype (?<oid>\\d+) :resulttypmod -?\\d+ :resultcollid \\d+ :coercionformat "
               + "(?=(?<assignment>2 :location -?\\d+\\}( :resulttype [^{}]* :coerc(e|ion)format 2 :location -?\\d+\\})* :resno )?)");
+
+  private static final Pattern CONSTANT_PATTERN =
+      Pattern.compile(
+          " :consttype (?<oid>\\d+) [^{}]* :constisnull false [^{}]*:constvalue (?<byteCount>\\d+) ");
+
+  private static final int FIRST_USER_OID = 16_384;
+
+  /** An array of this size is only a header. */
+  private static final int EMPTY_ARRAY_BYTE_COUNT = 16;
+
+  /** The first group of each has the types of values that PostgreSQL parses. */
+  private static final List<Pattern> PARSED_TYPE_PATTERNS =
+      Stream.of(
+              " :paramkind 0 :paramid \\d+ :paramtype (\\d+) ",
+              // A cast through text.
+              " :resulttype (\\d+) :resultcollid \\d+ :coerceformat ",
+              // The fixed OIDs of json[b]_populate_record[set].
+              " :funcid (?:3209|3475|3960|3961) :funcresulttype (\\d+) ",
+              // The column definition list of json_to_record and similar functions.
+              " :funccoltypes \\(o ([ \\d]+)\\)",
+              // The columns of XMLTABLE and JSON_TABLE.
+              " :coltypes \\(o ([ \\d]+)\\) :coltypmods \\([^)]*\\) :colcollations \\([^)]*\\) :colexprs ",
+              // The RETURNING clause of an SQL/JSON function.
+              " :typid (\\d+) ")
+          .map(Pattern::compile)
+          .toList();
 
   private static final String DOMAINS_SQL =
       """
@@ -69,7 +99,7 @@ record InexactConstructs(Map<Long, String> domainNames, Set<Long> localeFunction
   }
 
   /** Throws if {@code tree} has one of the constructs. */
-  void checkTree(QueryTree tree) {
+  void checkTree(QueryTree tree, SystemCatalog catalog) {
     if (!domainNames.isEmpty()) {
       for (Matcher cast = DOMAIN_CAST_PATTERN.matcher(tree.nodeText()); cast.find(); ) {
         String name = domainNames.get(Long.parseLong(cast.group("oid")));
@@ -81,6 +111,7 @@ record InexactConstructs(Map<Long, String> domainNames, Set<Long> localeFunction
                   .formatted(name));
         }
       }
+      listParsedTypeOids(tree.nodeText(), catalog).forEach(oid -> checkParsedType(oid, catalog));
     }
     if (!localeFunctionOids.isEmpty()
         && Stream.of("funcid", "opfuncid")
@@ -89,6 +120,40 @@ record InexactConstructs(Map<Long, String> domainNames, Set<Long> localeFunction
           SqlState.FEATURE_NOT_SUPPORTED,
           "case conversion and regular expressions in the sources' built-in locale need a newer"
               + " PostgreSQL on this node; install the sources' version, or set postgres.locale");
+    }
+  }
+
+  /** Returns the imported types, and the row types, of the values that PostgreSQL parses. */
+  private static Set<Long> listParsedTypeOids(String nodeText, SystemCatalog catalog) {
+    Set<Long> oids = new TreeSet<>();
+    for (Matcher constant = CONSTANT_PATTERN.matcher(nodeText); constant.find(); ) {
+      long oid = Long.parseLong(constant.group("oid"));
+      boolean isEmptyArray =
+          Integer.parseInt(constant.group("byteCount")) == EMPTY_ARRAY_BYTE_COUNT
+              && Types.isArray(catalog.getType(oid, -1, 0));
+      if (!isEmptyArray) {
+        oids.add(oid);
+      }
+    }
+    for (Pattern pattern : PARSED_TYPE_PATTERNS) {
+      for (Matcher field = pattern.matcher(nodeText); field.find(); ) {
+        Splitter.on(' ').split(field.group(1)).forEach(oid -> oids.add(Long.valueOf(oid)));
+      }
+    }
+    oids.removeIf(oid -> oid < FIRST_USER_OID);
+    return oids;
+  }
+
+  private void checkParsedType(long typeOid, SystemCatalog catalog) {
+    for (long nestedOid : catalog.listNestedTypeOids(typeOid)) {
+      if (domainNames.containsKey(nestedOid)) {
+        throw new QueryException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            ("cannot convert a literal, parameter, text or JSON to type %s, because only its source"
+                    + " can check a constraint of domain %s; use that domain's base type, as in"
+                    + " tags::text[] = '{a}'")
+                .formatted(catalog.getType(typeOid, -1, 0).name(), domainNames.get(nestedOid)));
+      }
     }
   }
 }

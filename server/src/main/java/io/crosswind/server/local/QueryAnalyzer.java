@@ -126,7 +126,7 @@ final class QueryAnalyzer {
             new SchemaView(schema, functions));
     List<NamedRelation> relations =
         schema.findTables(tree.listValues("relid")).stream().map(schema::describeRelation).toList();
-    schema.inexactConstructs().checkTree(tree);
+    schema.inexactConstructs().checkTree(tree, systemCatalog);
     List<ResultColumn> columns =
         statement.fields().stream()
             .map(field ->

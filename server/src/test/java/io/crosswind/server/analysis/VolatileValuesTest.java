@@ -12,10 +12,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VolatileValuesTest {
   @Test
-  @ExpectedToFail(
-      value = "the uncorrelated VALUES list is a stage, which runs once",
-      withExceptions = AssertionError.class)
-  void evaluatesUncorrelatedInputOfSubqueryForEachOuterRow() throws SQLException {
+  void refusesUncorrelatedVolatileInputOfCorrelatedSubquery() throws SQLException {
     try (Connection connection = TestCluster.getOpen().connect(0, "root")) {
       String sql =
           """
@@ -24,7 +21,9 @@ class VolatileValuesTest {
             WHERE c.id > 0 LIMIT 1))
           FROM customers c\
           """;
-      assertThat(TestCluster.queryRows(connection, sql)).containsExactly("t");
+      assertThatThrownBy(() -> TestCluster.queryRows(connection, sql))
+          .hasFieldOrPropertyWithValue("SQLState", "0A000")
+          .hasMessageContaining("move that part to WITH");
     }
   }
 

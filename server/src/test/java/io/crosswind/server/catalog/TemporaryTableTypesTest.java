@@ -463,16 +463,19 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  void insertSelectChecksLiteralsAndParameters() throws SQLException {
+  void insertSelectRefusesLiteralsAndParametersWithAnUncheckedDomain() throws SQLException {
     server.executeScript("a", "CREATE DOMAIN bay AS int NOT NULL; CREATE TABLE yards (bays bay[])");
     node.awaitTable("a.yards");
     try (Connection connection = node.connect("");
         var statement = connection.createStatement()) {
       statement.execute("CREATE TEMP TABLE copy AS TABLE a.yards");
-      assertSqlState(statement, "INSERT INTO copy SELECT '{NULL}'::bay[]", "23502");
-      assertSqlState(statement, "CREATE TEMP TABLE other AS SELECT '{NULL}'::bay[]", "23502");
-      try (var insert =
-          connection.prepareStatement("INSERT INTO copy SELECT ?::bay[] UNION ALL TABLE copy")) {
+      assertSqlState(statement, "INSERT INTO copy SELECT '{NULL}'::bay[]", "0A000");
+      assertSqlState(statement, "CREATE TEMP TABLE other AS SELECT '{NULL}'::bay[]", "0A000");
+      try (var insert = connection.prepareStatement("INSERT INTO copy SELECT ?::bay[]")) {
+        insert.setObject(1, "{NULL}", Types.OTHER);
+        assertThatThrownBy(insert::executeUpdate).hasFieldOrPropertyWithValue("SQLState", "0A000");
+      }
+      try (var insert = connection.prepareStatement("INSERT INTO copy SELECT ?::int[]")) {
         insert.setObject(1, "{1}", Types.OTHER);
         assertThat(insert.executeUpdate()).isOne();
         insert.setObject(1, "{NULL}", Types.OTHER);
@@ -482,14 +485,27 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a query parses literals without the omitted constraints",
-      withExceptions = AssertionError.class)
-  void queryChecksTheElementsOfAnArrayLiteral() {
+  void queryRefusesALiteralWhoseTypeContainsAnUncheckedDomain() {
     server.executeScript(
-        "a", "CREATE DOMAIN pier AS int NOT NULL; CREATE TABLE harbors (piers pier[])");
+        "a",
+        """
+        CREATE DOMAIN pier AS int NOT NULL; CREATE TYPE mooring AS (pier pier, name text);
+        CREATE TABLE harbors AS SELECT '{1}'::pier[] AS piers, '(1,x)'::mooring, '{}'::mooring[] AS moorings
+        """);
     node.awaitTable("a.harbors");
-    assertThat(node.query("SELECT '{NULL}'::pier[]")).matches("(23502|0A000) .*");
+    assertThat(
+            List.of(
+                "'{NULL}'::pier[]",
+                "piers = '{1}'",
+                "mooring = '(,x)'::mooring",
+                "moorings @> '{\"(,x)\"}'"))
+        .allSatisfy(value ->
+            assertThat(node.query("SELECT " + value + " FROM a.harbors"))
+                .matches("0A000 .* domain public.pier; use that domain's base type.*"));
+    assertThat(
+            node.query(
+                "SELECT piers::int[] = '{1}' AND piers[1] = '1' AND (mooring).pier = 1 AND coalesce(piers, '{}') IS DISTINCT FROM NULL::pier[] FROM a.harbors"))
+        .isEqualTo("t");
   }
 
   @Test
@@ -538,20 +554,20 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  void constraintWithASourceFunctionAllowsLiteralsInConditions() throws SQLException {
+  void constraintWithASourceFunctionAllowsLiteralsOfTheBaseTypeInConditions() throws SQLException {
     createTaggedTable("posts");
     try (Connection connection = node.connect("");
         var statement = connection.createStatement()) {
-      statement.execute("CREATE TEMP TABLE copy AS SELECT * FROM a.posts WHERE tags @> '{a}'");
+      statement.execute(
+          "CREATE TEMP TABLE copy AS SELECT * FROM a.posts WHERE tags::text[] @> '{a}'");
       try (var insert =
-          connection.prepareStatement("INSERT INTO copy SELECT * FROM a.posts WHERE tags = ?")) {
+          connection.prepareStatement(
+              "INSERT INTO copy SELECT * FROM a.posts WHERE tags::text[] = ?")) {
         insert.setObject(1, "{a}", Types.OTHER);
         assertThat(insert.executeUpdate()).isOne();
       }
       assertSqlState(
-          statement,
-          "INSERT INTO copy SELECT 1, (SELECT tags || '{bad}') FROM a.posts WHERE tags <> '{bad}'",
-          "0A000");
+          statement, "INSERT INTO copy SELECT 1, (SELECT tags || '{bad}') FROM a.posts", "0A000");
       assertThat(statement.executeUpdate("DELETE FROM copy WHERE tags = '{a}'")).isEqualTo(2);
       assertThat(TestCluster.queryRows(connection, "TABLE copy")).isEmpty();
     }
@@ -586,17 +602,14 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the source can evaluate the constraint",
-      withExceptions = AssertionError.class)
-  void constraintWithASourceFunctionRejectsAnInvalidLiteralInACondition() throws SQLException {
+  void constraintWithASourceFunctionRefusesALiteralInACondition() throws SQLException {
     createTaggedTable("replies");
     try (Connection connection = node.connect("");
         var statement = connection.createStatement()) {
       assertSqlState(
           statement,
           "CREATE TEMP TABLE copy AS SELECT id FROM a.replies WHERE tags = '{bad}'",
-          "23514");
+          "0A000");
     }
   }
 
@@ -680,7 +693,7 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  void insertSelectChecksValuesThatItParsesFromJsonOrText() throws SQLException {
+  void insertSelectRefusesToParseAnUncheckedDomainFromJsonOrText() throws SQLException {
     server.executeScript(
         "a",
         "CREATE DOMAIN deck AS int; CREATE TABLE ships (deck deck, decks deck[]); ALTER DOMAIN deck ADD CHECK (VALUE > 0) NOT VALID");
@@ -693,12 +706,12 @@ class TemporaryTableTypesTest {
                   "SELECT deck FROM jsonb_to_record('{\"deck\": 0}') AS r (deck deck)",
                   "SELECT 1, '{0}'::text::deck[]",
                   "(decks) SELECT '{0}'::text::deck[]"))
-          .allSatisfy(query -> assertSqlState(statement, "INSERT INTO copy " + query, "23514"));
+          .allSatisfy(query -> assertSqlState(statement, "INSERT INTO copy " + query, "0A000"));
     }
   }
 
   @Test
-  void insertSelectChecksParsedValuesThroughEachOperator() throws SQLException {
+  void queryRefusesToParseAnUncheckedDomainBelowEachOperator() throws SQLException {
     createTableWithInvalidValues("hulls");
     try (Connection connection = node.connect("");
         var statement = connection.createStatement()) {
@@ -719,13 +732,10 @@ class TemporaryTableTypesTest {
               (sizes) WITH RECURSIVE q (n, a, b) AS (SELECT 1, NULL::hulls_size[], NULL::hulls_size[]
                 UNION ALL SELECT n + 1, b, '{%d}'::text::hulls_size[] FROM q WHERE n < 3) SELECT a FROM q
               """)) {
-        String insert = "INSERT INTO copy " + query;
-        assertThat(statement.executeUpdate(insert.formatted(1))).as(query).isPositive();
-        assertSqlState(statement, insert.formatted(0), "23514");
-        assertSqlState(
-            statement,
-            "CREATE TEMP TABLE other AS " + query.formatted(0).replace("(sizes) ", ""),
-            "23514");
+        String select = query.formatted(0).replace("(sizes) ", "");
+        assertSqlState(statement, "INSERT INTO copy " + query.formatted(0), "0A000");
+        assertSqlState(statement, "CREATE TEMP TABLE other AS " + select, "0A000");
+        assertSqlState(statement, select, "0A000");
       }
     }
   }
@@ -754,7 +764,7 @@ class TemporaryTableTypesTest {
               "word, ensign, flags",
               "flag, lower(word), flags",
               "flag, ensign, ARRAY[word]",
-              "flag, ensign, words::flag[]")) {
+              "flag, ensign, words::text[]")) {
         String insert =
             "INSERT INTO copy SELECT " + columns + " FROM a.vessels, upload WHERE word = ";
         assertThat(statement.executeUpdate(insert + "'new'")).as(columns).isOne();
@@ -805,9 +815,6 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a query converts JSON and text without the omitted constraints",
-      withExceptions = AssertionError.class)
   void queryChecksValuesThatItParsesFromText() {
     createTableWithInvalidValues("keels");
     assertThat(node.query("SELECT '{0}'::text::keels_size[]")).matches("(23514|0A000) .*");

@@ -67,15 +67,24 @@ SELECT 0 AS z, k, count(*) FROM people GROUP BY ROLLUP (1, 2) HAVING count(*) > 
 SELECT 2 AS quarter, 'all' AS channel, coalesce(k::text, 'all'), round(avg(id), 2) FROM people GROUP BY ROLLUP (1, 2, k);
 SELECT 5 AS z, k, max(id || 'abc')::varchar(1) FROM people GROUP BY 1, 2;
 
--- Other keys without a column follow the version of PostgreSQL.
-SELECT today = current_date, k, total FROM (SELECT current_date AS today, k, count(*) AS total FROM people GROUP BY ROLLUP (1, 2) HAVING date '2020-01-01' + count(*)::int < current_date AND GROUPING(current_date) = 1) s;
+-- Any key may be selected, and one that is in every grouping set may be repeated.
+SELECT today = current_date, k, total FROM (SELECT current_date AS today, k, count(*) AS total FROM people GROUP BY ROLLUP (1, 2) HAVING GROUPING(current_date) = 1) s;
+SELECT (SELECT 0), k, count(*) FROM people GROUP BY ROLLUP (1, 2);
+SELECT current_date - current_date, k, count(*) + (SELECT 0) FROM people GROUP BY current_date, (SELECT 0), ROLLUP (k);
+SELECT x.* FROM people p, LATERAL (SELECT p.k, branch, count(*) FROM orders GROUP BY 1, ROLLUP (2) HAVING p.k = 1) x;
+
+-- A key that does not depend on its columns cannot be repeated.
+-- refused
+SELECT current_date, k FROM people GROUP BY ROLLUP (1, 2) HAVING date '2020-01-01' + count(*)::int < current_date;
 SELECT (SELECT 0), k, count(*) + (SELECT 0) FROM people GROUP BY ROLLUP (1, 2);
+SELECT 'Q' || 1 AS quarter, branch, count(*) || ('Q' || 1) FROM orders GROUP BY ROLLUP (1, 2);
 
 -- An outer column that is a key may also be a LIMIT or a frame offset.
 SELECT x.* FROM generate_series(1, 2) n, LATERAL (SELECT n, k FROM people GROUP BY 1, 2 ORDER BY 2 LIMIT n) x;
 SELECT x.* FROM generate_series(1, 2) n, LATERAL (SELECT n, k, sum(k) OVER (ORDER BY k ROWS n PRECEDING) FROM people GROUP BY 1, 2) x;
 
--- PostgreSQL does not fold a row comparison of constants.
+-- A row comparison of constants is not a constant to PostgreSQL.
+-- refused
 SELECT ((1, 2) < (1, 3)) IS NULL, count(*) FROM people GROUP BY ROLLUP ((1, 2) < (1, 3));
 
 -- at a
@@ -84,7 +93,15 @@ CREATE DOMAIN grouping_positive AS int CHECK (VALUE > 0);
 CREATE DOMAIN grouping_quantity AS grouping_positive;
 CREATE TABLE grouping_domains (number grouping_number, quantity grouping_quantity);
 
--- PostgreSQL 15 folds a conversion of a constant key unless it is stable or checks a constraint.
+-- A key of literals and immutable calls is a constant.
+SELECT format('SELECT %1$s AS key, ARRAY[(%1$s)::text], count(*) FROM people GROUP BY ROLLUP (1)', key) FROM unnest(ARRAY[
+  $$'all'::varchar(10)$$,
+  $$0::numeric$$,
+  $$60 * 60$$,
+  $$'a' || 'b'$$]) key \gexec
+
+-- Whether another key without a column is a constant depends on PostgreSQL's planner.
+-- refused
 SELECT format('SELECT %1$s AS key, ARRAY[(%1$s)::text], count(*) FROM people GROUP BY ROLLUP (1)', key) FROM unnest(ARRAY[
   $$1::text$$,
   $$'1'::text::int$$,
@@ -103,30 +120,65 @@ SELECT format('SELECT %1$s AS key, ARRAY[(%1$s)::text], count(*) FROM people GRO
   $$xmlelement(NAME a)::text$$]) key \gexec
 
 -- Constant folding may remove all columns of a key.
+-- refused
 SELECT format('SELECT %1$s AS key, ARRAY[(%1$s)::text], count(*) FROM people GROUP BY ROLLUP (1)', key) FROM unnest(ARRAY[
   $$coalesce(1, id)$$,
   $$coalesce(1, id::numeric)$$,
   $$CASE WHEN 1 = 0 THEN id ELSE 1 END$$,
   $$CASE 'all' WHEN 'name' THEN name WHEN 'all' THEN 'all' END$$,
+  $$CASE id WHEN NULL THEN 1 ELSE 2 END$$,
   $$id > 1 AND false$$,
   $$(id + NULL) IS NULL$$,
-  $$coalesce(id, 1)$$,
+  $$(id + nullif(1, 1)) IS NULL$$,
   $$coalesce(nullif(1, 1), id)$$,
   $$CASE WHEN 1 = 1 THEN id ELSE 1 END$$,
+  $$CASE WHEN 1 + 1 = 2 THEN 1 ELSE id END$$,
   $$CASE WHEN 1.0 = 1.00 THEN id ELSE 1 END$$]) key \gexec
 SELECT coalesce(1, id), count(*) * coalesce(1, id) FROM orders GROUP BY ROLLUP (1);
 SELECT coalesce(1, id), count(*) * coalesce(1, id) FROM people WHERE id < 0 GROUP BY ROLLUP (1);
 SELECT coalesce(2, id), rank(coalesce(2, id)) WITHIN GROUP (ORDER BY id) FROM people GROUP BY ROLLUP (1);
 
--- PostgreSQL 15 evaluates each subquery or outer aggregate that equals a key.
-SELECT (SELECT count(*) FROM orders GROUP BY ROLLUP (max(p.id)) HAVING max(p.id) IS NULL) FROM people p;
-SELECT branch, coalesce((SELECT name FROM people WHERE id = branch), 'none'), count(*) FROM orders GROUP BY ROLLUP (branch, (SELECT name FROM people WHERE id = branch));
+-- The keys of ordinary reports may be repeated.
+SELECT format('SELECT %1$s AS key, coalesce((%1$s)::text, ''total''), count(*) FROM people GROUP BY ROLLUP (1)', key) FROM unnest(ARRAY[
+  $$coalesce(id, 1)$$,
+  $$coalesce(nullif(name, ''), 'none')$$,
+  $$coalesce(upper(name) || '!', 'none')$$,
+  $$CASE WHEN id * 1.5 > 2 * 1 THEN 'large' WHEN true THEN 'small' END$$,
+  $$CASE WHEN id BETWEEN 1 AND 2 OR name IS NULL THEN 1 ELSE 0 END$$,
+  $$CASE WHEN name IN ('x', 'z') THEN 1 ELSE 0 END$$,
+  $$CASE WHEN current_date - id > current_date - interval '2 days' THEN 'recent' ELSE 'old' END$$,
+  $$CASE WHEN date '2020-01-01' + id >= date_trunc('year', now()) THEN 'current' ELSE 'past' END$$,
+  $$CASE WHEN date '2020-01-01' + id >= make_date(2020, 1, 3) THEN 'current' ELSE 'past' END$$,
+  $$CASE k WHEN 1 THEN 'one' ELSE 'other' END$$,
+  $$date_trunc('month', timestamp '2020-01-30' + id * interval '1 day')$$,
+  $$extract(year FROM date '2020-12-30' + id)$$,
+  $$concat(name, '-', 1)$$,
+  $$least(id, 2)$$,
+  $$(ARRAY['a', 'b'])[id]$$,
+  $$id + nullif(1, 1)$$]) key \gexec
 
--- PostgreSQL 18 applies HAVING on an outer key to the input rows.
+-- A key with a subquery cannot be repeated.
+-- refused
+SELECT branch, coalesce((SELECT name FROM people WHERE id = branch), 'none'), count(*) FROM orders GROUP BY ROLLUP (branch, (SELECT name FROM people WHERE id = branch));
+SELECT coalesce((SELECT max(p.id) FROM orders p WHERE p.id = o.id), -1), count(*) FROM orders o WHERE id = 1 GROUP BY ROLLUP ((SELECT max(p.id) FROM orders p WHERE p.id = o.id));
+SELECT branch FROM orders GROUP BY ROLLUP ((ROW(branch + 1, (SELECT 1))).f1, branch) HAVING (ROW(branch + 1, (SELECT 1))).f1 IS NOT NULL;
+
+-- A key of a grouping set cannot read only outer columns.
+-- refused
+SELECT (SELECT count(*) FROM orders GROUP BY ROLLUP (max(p.id)) HAVING max(p.id) IS NULL) FROM people p;
 SELECT x.* FROM people p, LATERAL (SELECT p.k, count(*) FROM orders GROUP BY ROLLUP (1) HAVING p.k IS NULL) x;
 SELECT x.* FROM people p, LATERAL (SELECT p.k, branch, count(*) FROM orders GROUP BY GROUPING SETS (1, 2) HAVING p.k = 1 AND count(*) > 0) x;
 SELECT x.* FROM people p, LATERAL (SELECT p.k, branch + 1, count(*) FROM orders GROUP BY ROLLUP (1, 2) HAVING p.k IS NULL) x;
+SELECT x.* FROM orders c, LATERAL (SELECT c.id k, count(*) FROM orders o GROUP BY ROLLUP (1) HAVING NOT (c.id IS NOT NULL OR count(*) < 0)) x WHERE c.id = 2;
+SELECT x.* FROM people c, LATERAL (SELECT DISTINCT c.name FROM orders GROUP BY branch, ROLLUP (c.name) HAVING c.name IS NOT NULL) x WHERE c.id = 1;
+SELECT x.* FROM orders o, LATERAL (SELECT o.id + 1 AS key, branch, count(*) * (o.id + 1) AS total FROM orders GROUP BY ROLLUP (1, 2)) x WHERE o.id < 4;
 
--- A constant Boolean key is folded like any other constant.
+-- Each refused key works as a column of a subquery in FROM.
+SELECT count(*) * key FROM (SELECT CASE WHEN 1 + 1 = 2 THEN 1 ELSE id END AS key FROM orders) s GROUP BY ROLLUP (key);
+SELECT coalesce(key, 'none'), count(*) FROM (SELECT (SELECT name FROM people WHERE id = branch) AS key FROM orders) s GROUP BY ROLLUP (key);
+SELECT x.* FROM people p, LATERAL (SELECT key, count(*) FROM (SELECT p.k AS key FROM other) s GROUP BY ROLLUP (key) HAVING key IS NULL) x;
+
+-- Boolean syntax over constants is not a call.
+-- refused
 SELECT greatest(true, false), count(*), greatest(true, false) IS NULL OR count(*) < 0 FROM people GROUP BY ROLLUP (1);
 SELECT (1 = 2) IS TRUE, count(*), ((1 = 2) IS TRUE)::text IS NULL OR count(*) < 0 FROM people GROUP BY ROLLUP (1);

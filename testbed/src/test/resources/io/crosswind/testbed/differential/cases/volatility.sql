@@ -35,3 +35,17 @@ SELECT count(DISTINCT (SELECT token FROM (VALUES (gen_random_uuid(), o.id)) v (t
 -- So is the select list of each branch of a correlated UNION.
 SELECT count(DISTINCT token) FROM other o, LATERAL (SELECT gen_random_uuid(), o.id UNION ALL SELECT gen_random_uuid(), 0) v (token, id);
 SELECT count(DISTINCT token) FROM other o, LATERAL (SELECT NULL::uuid, o.id UNION SELECT gen_random_uuid(), 0 FROM people) v (token, id);
+
+-- PostgreSQL evaluates an uncorrelated volatile input of a correlated operator once or for each outer row.
+-- refused
+SELECT count(DISTINCT (SELECT token FROM (VALUES (gen_random_uuid()), (gen_random_uuid())) v (token) WHERE o.id > 0 LIMIT 1)) FROM other o;
+SELECT count(*) FROM other o WHERE EXISTS (SELECT FROM (SELECT id FROM people ORDER BY random() LIMIT 2) s WHERE s.id = o.id);
+SELECT count(*) FROM other o, LATERAL (SELECT o.id EXCEPT SELECT (random() * 3)::int) s;
+SELECT count(*) FROM other o, LATERAL (SELECT o.id UNION ALL SELECT id FROM people WHERE random() < 0.5) s;
+
+-- Such an input works in WITH, in a join, and if it reads an outer column.
+WITH s AS (SELECT id FROM people ORDER BY random() LIMIT 2) SELECT count(*) FROM other o WHERE EXISTS (SELECT FROM s WHERE s.id = o.id);
+SELECT count(*) FROM other JOIN (SELECT id FROM people ORDER BY random() LIMIT 2) s USING (id);
+SELECT count(*) FROM other WHERE id IN (SELECT id FROM people ORDER BY random() LIMIT 2);
+SELECT count(*) FROM other o, LATERAL (SELECT id FROM people p WHERE p.id <= o.id ORDER BY random() LIMIT 1) s;
+SELECT count(DISTINCT (SELECT token FROM (SELECT gen_random_uuid() AS token, o.id) v WHERE o.id > 0)) FROM other o;
