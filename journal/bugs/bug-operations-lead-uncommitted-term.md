@@ -13,3 +13,5 @@
 **Test.** `LogRecoveryTest.keepsTheUpgradedLogIfALateVoterHasAnUncommittedEntryOfALaterTerm` failed without the fix. `keepsTheQueriesOfADowngradeIfOneDowngradedVoterIsRestoredAgain` covers the other side. `keepsTheQueriesOfADowngradeBelowTheUpgradeTermIfOneVoterIsRestoredAgain` shows the lost downgrade, and is expected to fail.
 
 **Cost.** One more file, and a field in Raft's messages and the status.
+
+**Removed in 0.4.0.** Detecting a downgrade could lose either log, and could block elections. Both terms and the rule are deleted, so an upgraded log is again ordered by Raft's terms. Going back means restoring every node. The tests of a partial downgrade are deleted with the rule; `electsALeaderWithALateVoterOfALaterTermWhileAnUpgradedVoterIsDown` now passes.

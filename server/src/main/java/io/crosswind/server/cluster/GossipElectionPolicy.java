@@ -23,11 +23,8 @@ record GossipElectionPolicy(GossipMembership membership) implements ElectionPoli
   @Override
   public boolean isElectable(LogPosition lastPosition, boolean isLocalLogIncomplete) {
     return membership.isViewComplete(VOTE_DELAY)
-        && findLocalPosition()
-            .filter(localPosition -> hasForked(localPosition, lastPosition))
-            .isEmpty()
         && membership.listCommittedPositions().stream()
-            .noneMatch(committed -> supersedes(committed, lastPosition))
+            .noneMatch(committed -> committed.isAfter(lastPosition))
         && getActiveVoters().stream()
             .filter(node -> !node.equals(membership.getLocalNode()))
             .noneMatch(node -> mayHaveNewerLog(node, lastPosition, isLocalLogIncomplete))
@@ -62,7 +59,7 @@ record GossipElectionPolicy(GossipMembership membership) implements ElectionPoli
         && (!role.hasLog()
             || findLastPosition(role)
                 .filter(position ->
-                    !(supersedes(position, lastPosition) || isAfterReset(position, lastPosition))
+                    !(position.isAfter(lastPosition) || isAfterReset(position, lastPosition))
                         || !role.activeVoters().contains(node))
                 .isPresent());
   }
@@ -111,68 +108,8 @@ record GossipElectionPolicy(GossipMembership membership) implements ElectionPoli
             && !membership.hasBeenAliveFor(node, LOG_START_TIMEOUT);
     return role.hasLog()
         && findLastPosition(role)
-            .map(position ->
-                (supersedes(position, lastPosition) || isPreferredFork(position, lastPosition))
-                    && canCampaign(node, role))
+            .map(position -> position.isAfter(lastPosition) && canCampaign(node, role))
             .orElse(isLocalLogIncomplete || isStarting);
-  }
-
-  /** A voter that has the upgraded log cannot vote for a fork, so it does not wait for one. */
-  private boolean isPreferredFork(LogPosition position, LogPosition upgraded) {
-    return hasForked(position, upgraded)
-        && findLocalPosition().filter(local -> local.logId() == upgraded.logId()).isEmpty();
-  }
-
-  private Optional<LogPosition> findLocalPosition() {
-    return membership
-        .findStatus(membership.getLocalNode())
-        .flatMap(status -> findLastPosition(status.role()));
-  }
-
-  private boolean supersedes(LogPosition position, LogPosition other) {
-    return position.isAfter(other) && !hasForked(other, position);
-  }
-
-  /**
-   * Returns whether the copy at {@code position} may have run under 0.2.0 after a downgrade, and so
-   * hold acknowledged entries that the log of {@code upgraded} lacks. It then has no ID, and a
-   * later term than that log had before its upgrade. If that term precedes the upgrade's election,
-   * its entries may instead be uncommitted ones from before the upgrade.
-   */
-  private boolean hasForked(LogPosition position, LogPosition upgraded) {
-    if (position.logId() != 0 || upgraded.logId() >= 0) {
-      return false;
-    }
-    List<NodeStatus.Role> upgradedRoles =
-        membership.listStatuses().stream()
-            .map(NodeStatus::role)
-            .filter(role ->
-                findLastPosition(role).filter(last -> last.logId() == upgraded.logId()).isPresent())
-            .toList();
-    long preUpgradeTerm =
-        upgradedRoles.stream().mapToLong(NodeStatus.Role::preUpgradeTerm).max().orElse(0);
-    long upgradeTerm =
-        upgradedRoles.stream().mapToLong(NodeStatus.Role::upgradeTerm).max().orElse(0);
-    return preUpgradeTerm > 0
-        && position.term() > preUpgradeTerm
-        && (position.term() >= upgradeTerm
-            || mayHaveForkedMajority(upgraded.logId(), preUpgradeTerm));
-  }
-
-  /** Returns whether a majority may hold entries after {@code preUpgradeTerm} in another log. */
-  private boolean mayHaveForkedMajority(long upgradedLogId, long preUpgradeTerm) {
-    Set<String> voters = getActiveVoters();
-    long unforkedCount =
-        voters.stream()
-            .flatMap(node -> membership.findStatus(node).stream())
-            .map(NodeStatus::role)
-            .filter(NodeStatus.Role::isLogComplete)
-            .flatMap(role -> findLastPosition(role).stream())
-            .filter(last ->
-                last.logId() == upgradedLogId
-                    || (last.logId() == 0 && last.term() <= preUpgradeTerm))
-            .count();
-    return voters.isEmpty() || voters.size() - unforkedCount > voters.size() / 2;
   }
 
   private boolean canCampaign(String node, NodeStatus.Role role) {

@@ -416,9 +416,7 @@ final class GossipMembership implements Membership {
             Set.copyOf(listConfiguredVoters()),
             usersOverLogBudget,
             findLeaderTerm(raft).isPresent() ? null : raft.lastPosition(),
-            servers.reachability(),
-            raft.preUpgradeTerm(),
-            raft.upgradeTerm());
+            servers.reachability());
     recordCommit(raft.committedPosition());
     boolean isChanged =
         findStatus(localNode).filter(status -> status.role().equals(role)).isEmpty();

@@ -50,8 +50,6 @@ record NodeStatus(
    * @param usersOverLogBudget the users for whose queries the node has no room until some expire
    * @param leaderlessLastPosition the last entry of the node's log if it knows no leader, else null
    * @param serverReachability whether the node can connect to each server that some node cannot
-   * @param preUpgradeTerm see {@link RaftVoter.State}
-   * @param upgradeTerm see {@link RaftVoter.State}
    */
   record Role(
       boolean isDraining,
@@ -66,7 +64,5 @@ record NodeStatus(
       Set<String> configuredVoters,
       Set<String> usersOverLogBudget,
       @Nullable LogPosition leaderlessLastPosition,
-      Map<String, Boolean> serverReachability,
-      long preUpgradeTerm,
-      long upgradeTerm) {}
+      Map<String, Boolean> serverReachability) {}
 }

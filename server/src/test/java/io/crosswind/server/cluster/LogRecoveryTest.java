@@ -25,7 +25,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -378,28 +377,9 @@ class LogRecoveryTest {
     assertSaved("acknowledged", VOTERS);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsTheQueriesOfADowngradeThatOneVoterMissed(boolean missesFirstElection)
-      throws IOException {
-    upgradeAndRestoreTwoVoters(missesFirstElection);
-    startNodes("n0", "n1");
-    saveQuery("n0", "downgraded", "SELECT 1");
-    stopNodes("n0", "n1");
-    for (String node : List.of("n0", "n1")) {
-      Files.delete(directory.resolve(node, "query-log", "log-id"));
-    }
-
-    startNodes("n2", "n0");
-    assertNoLeader("n2");
-    startNodes("n1");
-    assertSaved("downgraded", VOTERS);
-    saveOnAllVoters("upgraded again");
-  }
-
   @Test
   void keepsTheUpgradedLogIfTwoVotersAreRestoredWithoutADowngrade() throws IOException {
-    upgradeAndRestoreTwoVoters(/* missesFirstElection= */ false);
+    upgradeAndRestoreTwoVoters();
     startNodes("n2", "n0", "n1");
     assertSaved("upgraded", VOTERS);
   }
@@ -435,7 +415,6 @@ class LogRecoveryTest {
   }
 
   @Test
-  @IntermittentFailure("an uncommitted entry of a later term is indistinguishable from a downgrade")
   void electsALeaderWithALateVoterOfALaterTermWhileAnUpgradedVoterIsDown() throws IOException {
     upgradeWithoutVoterOfLaterTerm();
 
@@ -486,16 +465,6 @@ class LogRecoveryTest {
   }
 
   @Test
-  void keepsTheQueriesOfADowngradeIfOneDowngradedVoterIsRestoredAgain() throws IOException {
-    downgradeTwoVotersAndRestoreOne();
-
-    startNodes("n0", "n2");
-    assertThat(listCandidatesOfRestoredVoter()).containsExactly("n0");
-    startNodes("n1");
-    assertSaved("downgraded", VOTERS);
-  }
-
-  @Test
   void upgradedMajorityElectsALeaderBesideADowngradedVoter() throws IOException {
     downgradeTwoVotersAndRestoreOne();
     startNodes("n1", "n2");
@@ -510,7 +479,7 @@ class LogRecoveryTest {
 
   /** Leaves stopped voters: n0 is downgraded, n1 has its backup, and n2 has the upgraded log. */
   private void downgradeTwoVotersAndRestoreOne() throws IOException {
-    upgradeAndRestoreTwoVoters(/* missesFirstElection= */ false);
+    upgradeAndRestoreTwoVoters();
     // The second start reaches the upgrade's first term even if that followed a failed election.
     for (String id : List.of("restored", "downgraded")) {
       startNodes("n0", "n1");
@@ -521,65 +490,12 @@ class LogRecoveryTest {
     restoreBackups("n1");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "one voter's entries below the upgrade's term count as uncommitted",
-      withExceptions = AssertionError.class)
-  void keepsTheQueriesOfADowngradeBelowTheUpgradeTermIfOneVoterIsRestoredAgain()
-      throws IOException {
-    startCluster(3);
-    saveOnAllVoters("old");
-    stopAndDeleteLogIds();
-    createBackups("n0", "n1");
-    raiseTerms(VOTERS);
-    startNodes(VOTERS);
-    saveOnAllVoters("upgraded");
-    stopNodes(VOTERS);
-    restoreBackups("n0", "n1");
-    startNodes("n0", "n1");
-    saveQuery("n0", "downgraded", "SELECT 1");
-    stopNodes("n0", "n1");
-    Files.delete(directory.resolve("n0", "query-log", "log-id"));
-    restoreBackups("n1");
-
-    startNodes("n0", "n2", "n1");
-    assertSaved("downgraded", VOTERS);
-  }
-
-  /** Returns the peers for which n1 would vote. It has no Raft server, so no election ends. */
-  private List<String> listCandidatesOfRestoredVoter() {
-    ClusterConfig config = getMembership("n0").getConfig();
-    try (var exchange = new TcpExchange(config, "n1")) {
-      var membership = new GossipMembership(config, "n1", exchange);
-      exchange.start();
-      var restored =
-          new RaftVoter.State(
-              0, null, 1, new LogPosition(0, 1, 1), LogPosition.NONE, Set.of(VOTERS), false, 1, 0);
-      waitUntil(() -> {
-        membership.publishStatus(
-            restored, true, Set.of(), Map.of(), new ServerChecker.Findings(Map.of(), Map.of()));
-        return Stream.of(VOTERS).allMatch(membership::isVoterRunning);
-      });
-      var policy = new GossipElectionPolicy(membership);
-      return Stream.of("n0", "n2")
-          .filter(node ->
-              policy.isElectable(
-                  membership.findStatus(node).orElseThrow().role().leaderlessLastPosition(), false))
-          .toList();
-    }
-  }
-
   /** Leaves stopped voters, of which only n2 has the upgraded log, with a higher term. */
-  private void upgradeAndRestoreTwoVoters(boolean missesFirstElection) throws IOException {
+  private void upgradeAndRestoreTwoVoters() throws IOException {
     startCluster(3);
     saveOnAllVoters("old");
     stopAndDeleteLogIds();
     createBackups("n0", "n1");
-    if (missesFirstElection) {
-      startNodes("n0", "n1");
-      saveQuery("n0", "without n2", "SELECT 1");
-      stopNodes("n0", "n1");
-    }
     for (String id : List.of("first", "second", "third", "upgraded")) {
       startNodes(VOTERS);
       saveOnAllVoters(id);

@@ -24,10 +24,6 @@ final class LogDirectory {
   private final Path groupDirectory;
   private final Path logIdFile;
   private final Path incompleteFile;
-  private final Path preUpgradeTermFile;
-  private final Path upgradeTermFile;
-  private volatile long preUpgradeTerm;
-  private volatile long upgradeTerm;
   private volatile long logId;
   private volatile boolean isIncomplete;
   private volatile boolean hasEntries;
@@ -40,8 +36,6 @@ final class LogDirectory {
     groupDirectory = root.resolve(groupId.toString());
     logIdFile = root.resolve("log-id");
     incompleteFile = root.resolve("incomplete");
-    preUpgradeTermFile = root.resolve("pre-upgrade-term");
-    upgradeTermFile = root.resolve("upgrade-term");
     hasEntries = hasStoredEntries();
     isIncomplete = Files.exists(incompleteFile);
   }
@@ -68,16 +62,6 @@ final class LogDirectory {
     return logId;
   }
 
-  /** Returns the term of the log's last entry from before it had an ID, or 0 if that is unknown. */
-  long getPreUpgradeTerm() {
-    return preUpgradeTerm;
-  }
-
-  /** Returns the term in which an upgraded log got its ID, or 0 if that is unknown. */
-  long getUpgradeTerm() {
-    return upgradeTerm;
-  }
-
   /** Returns whether this copy may lack entries that the node has acknowledged. */
   boolean isIncomplete() {
     return isIncomplete;
@@ -88,9 +72,6 @@ final class LogDirectory {
     if (inspectedLog == null) {
       logId = Files.exists(logIdFile) ? readNumber(logIdFile) : 0;
       StoredLog log = StoredLog.readDirectory(groupDirectory);
-      preUpgradeTerm =
-          logId == 0 ? LogPosition.of(0, log.lastEntry()).term() : readTerm(preUpgradeTermFile);
-      upgradeTerm = logId == 0 ? 0 : readTerm(upgradeTermFile);
       if (log.hasUnreadableTail()) {
         LOGGER.warn(
             "the query log is unreadable after entry {}; this node abstains from elections until it has caught up",
@@ -151,46 +132,15 @@ final class LogDirectory {
   /** Has no effect if this copy has an ID. */
   synchronized void storeLogId(long newLogId) throws IOException {
     if (logId == 0) {
-      if (preUpgradeTerm > 0) {
-        writeFile(preUpgradeTermFile, formatNumber(preUpgradeTerm));
-      }
       writeFile(logIdFile, formatNumber(newLogId));
       logId = newLogId;
-    }
-  }
-
-  /** Stores the leader's value, because this copy may have been behind or empty at the upgrade. */
-  void raisePreUpgradeTerm(long term) throws IOException {
-    if (term <= preUpgradeTerm) {
-      return;
-    }
-    synchronized (this) {
-      if (term > preUpgradeTerm) {
-        writeFile(preUpgradeTermFile, formatNumber(term));
-        preUpgradeTerm = term;
-      }
-    }
-  }
-
-  /** Stores {@code term} unless it is 0, the log is not an upgraded one, or its term is known. */
-  void storeUpgradeTerm(long term) throws IOException {
-    if (term == 0 || upgradeTerm != 0 || logId >= 0) {
-      return;
-    }
-    synchronized (this) {
-      writeFile(upgradeTermFile, formatNumber(term));
-      upgradeTerm = term;
     }
   }
 
   void deleteUnformattedStorage() throws IOException {
     deleteTree(groupDirectory);
     Files.deleteIfExists(logIdFile);
-    Files.deleteIfExists(preUpgradeTermFile);
-    Files.deleteIfExists(upgradeTermFile);
     logId = 0;
-    preUpgradeTerm = 0;
-    upgradeTerm = 0;
     hasEntries = false;
   }
 
@@ -217,8 +167,6 @@ final class LogDirectory {
     isIncomplete = false;
     isReplacementDue = false;
     logId = 0;
-    preUpgradeTerm = 0;
-    upgradeTerm = 0;
     inspectedLog = null;
   }
 
@@ -241,10 +189,6 @@ final class LogDirectory {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-  }
-
-  private static long readTerm(Path file) throws IOException {
-    return Files.exists(file) ? readNumber(file) : 0;
   }
 
   private static long readNumber(Path file) throws IOException {

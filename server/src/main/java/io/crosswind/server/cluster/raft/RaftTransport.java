@@ -55,7 +55,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private static final long NO_TERM = -1;
 
-  private record Append(long logId, byte[] proto, long preUpgradeTerm, long upgradeTerm) {}
+  private record Append(long logId, byte[] proto) {}
 
   private record AppendReply(byte[] proto) {}
 
@@ -65,8 +65,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     START_ELECTION
   }
 
-  private record Call(
-      long logId, Procedure procedure, byte[] proto, long preUpgradeTerm, long upgradeTerm)
+  private record Call(long logId, Procedure procedure, byte[] proto)
       implements Exchange.UrgentRequest {}
 
   private final Exchange exchange;
@@ -138,10 +137,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   Transmission sendAppend(String follower, AppendEntriesRequestProto request) {
     byte[] proto = request.toBuilder().clearCommitInfos().build().toByteArray();
     return exchange.send(
-        follower,
-        new Append(
-            directory.getLogId(), proto, directory.getPreUpgradeTerm(), directory.getUpgradeTerm()),
-        Exchange.Priority.REPLICATED);
+        follower, new Append(directory.getLogId(), proto), Exchange.Priority.REPLICATED);
   }
 
   @Override
@@ -219,8 +215,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private void receiveAppend(String leader, Append append) {
     try {
       AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(append.proto());
-      RaftServer follower =
-          getFollowerServer(append.logId(), append.preUpgradeTerm(), append.upgradeTerm());
+      RaftServer follower = getFollowerServer(append.logId());
       if (request.getLeaderTerm() > firstLeaderCommit.term()) {
         firstLeaderCommit =
             new LogPosition(append.logId(), request.getLeaderTerm(), request.getLeaderCommit());
@@ -276,7 +271,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
             case INSTALL_SNAPSHOT ->
                 receiveSnapshotChunk(call, InstallSnapshotRequestProto.parseFrom(call.proto()));
             case START_ELECTION ->
-                getFollowerServer(call.logId(), call.preUpgradeTerm(), call.upgradeTerm())
+                getFollowerServer(call.logId())
                     .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.proto()));
           };
       return reply.toByteArray();
@@ -288,8 +283,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private synchronized InstallSnapshotReplyProto receiveSnapshotChunk(
       Call call, InstallSnapshotRequestProto request) throws IOException {
-    RaftServer follower =
-        getFollowerServer(call.logId(), call.preUpgradeTerm(), call.upgradeTerm());
+    RaftServer follower = getFollowerServer(call.logId());
     if (request.getSnapshotChunk().getRequestIndex() == 0) {
       directory.deleteReceivedSnapshots();
     }
@@ -328,13 +322,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private CompletableFuture<byte[]> startCall(
       RaftRpcRequestProto header, Procedure procedure, MessageLite request, Duration timeout) {
-    Call call =
-        new Call(
-            directory.getLogId(),
-            procedure,
-            request.toByteArray(),
-            directory.getPreUpgradeTerm(),
-            directory.getUpgradeTerm());
+    Call call = new Call(directory.getLogId(), procedure, request.toByteArray());
     return exchange.call(header.getReplyId().toStringUtf8(), call, byte[].class, timeout);
   }
 
@@ -352,12 +340,9 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   }
 
   /** Throws if this node has another log, whose entries may have equal terms and indexes. */
-  private RaftServer getFollowerServer(long leaderLogId, long preUpgradeTerm, long upgradeTerm)
-      throws IOException {
+  private RaftServer getFollowerServer(long leaderLogId) throws IOException {
     RaftServer current = getServer();
     directory.joinLog(leaderLogId);
-    directory.raisePreUpgradeTerm(preUpgradeTerm);
-    directory.storeUpgradeTerm(upgradeTerm);
     return current;
   }
 

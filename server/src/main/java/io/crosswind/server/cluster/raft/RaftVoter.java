@@ -52,8 +52,6 @@ public final class RaftVoter {
    * @param voters the old voters until a change of voters is complete
    * @param isElectionPending whether this node is a candidate or a leader, or has voted for another
    *     node in {@code term} and not yet heard from a leader
-   * @param preUpgradeTerm the term of the last entry from before the log had an ID, or 0
-   * @param upgradeTerm the term in which an upgraded log got its ID, or 0 if that is unknown
    */
   public record State(
       long leaderTerm,
@@ -62,11 +60,9 @@ public final class RaftVoter {
       LogPosition lastPosition,
       LogPosition committedPosition,
       Set<String> voters,
-      boolean isElectionPending,
-      long preUpgradeTerm,
-      long upgradeTerm) {
+      boolean isElectionPending) {
     public static final State STOPPED =
-        new State(0, null, 0, LogPosition.NONE, LogPosition.NONE, Set.of(), false, 0, 0);
+        new State(0, null, 0, LogPosition.NONE, LogPosition.NONE, Set.of(), false);
 
     public long lastIndex() {
       return lastPosition.index();
@@ -320,9 +316,7 @@ public final class RaftVoter {
                 ? configuration.getCurrentPeers()
                 : configuration.getPreviousPeers())
             .stream().map(peer -> peer.getId().toString()).collect(Collectors.toSet()),
-        !division.getInfo().isFollower() || transport.isAwaitingLeader(term),
-        directory.getPreUpgradeTerm(),
-        directory.getUpgradeTerm());
+        !division.getInfo().isFollower() || transport.isAwaitingLeader(term));
   }
 
   /** {@code entry} is null if the log is empty or a snapshot has replaced the entry. */

@@ -214,8 +214,6 @@ final class RatisStateMachine extends BaseStateMachine {
     if (member.getPeerId().equals(leader) && directory.getLogId() == 0) {
       try {
         directory.storeLogId(proposedLogId);
-        directory.storeUpgradeTerm(
-            getServer().join().getDivision(member.getGroupId()).getInfo().getCurrentTerm());
       } catch (IOException failure) {
         LOGGER.error("cannot store the query log's ID", failure);
         hasLogFailed = true;
