@@ -17,12 +17,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -38,6 +41,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,22 +55,22 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftTransport.class);
   private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration SNAPSHOT_CHUNK_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration PENDING_APPEND_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_QUEUED_APPEND_COUNT = 8_192;
 
   private static final long NO_TERM = -1;
 
-  private record Append(long logId, byte[] proto) {}
+  record Append(long logId, byte[] proto) {}
 
-  private record AppendReply(byte[] proto) {}
+  record AppendReply(byte[] proto) {}
 
-  private enum Procedure {
+  enum Procedure {
     REQUEST_VOTE,
     INSTALL_SNAPSHOT,
     START_ELECTION
   }
 
-  private record Call(long logId, Procedure procedure, byte[] proto)
-      implements Exchange.UrgentRequest {}
+  record Call(long logId, Procedure procedure, byte[] proto) implements Exchange.UrgentRequest {}
 
   private final Exchange exchange;
   private final LogDirectory directory;
@@ -77,7 +81,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
       SerialExecutors.createExecutor("raft-append", MAX_QUEUED_APPEND_COUNT);
 
   private volatile CompletableFuture<?> earlierAppends = CompletableFuture.completedFuture(null);
-  private volatile @Nullable RaftServer server;
+  private volatile RaftServer.@Nullable Division division;
   private volatile boolean hasAppendSucceeded;
 
   /** The latest leader's term, and its commit index when this server first heard from it. */
@@ -97,12 +101,12 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     exchange.registerCallHandler(Call.class, (_, call) -> answerCall(call));
   }
 
-  /** Delivers messages to {@code startedServer}, or drops them if it is null. */
-  void setServer(@Nullable RaftServer startedServer) {
+  /** Delivers messages to {@code startedDivision}, or drops them if it is null. */
+  void setDivision(RaftServer.@Nullable Division startedDivision) {
     earlierAppends = CompletableFuture.completedFuture(null);
     hasAppendSucceeded = false;
     firstLeaderCommit = LogPosition.NONE;
-    server = startedServer;
+    division = startedDivision;
   }
 
   boolean hasReachedLeaderCommit(LogPosition committed) {
@@ -212,17 +216,20 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   @Override
   public void close() {}
 
-  private void receiveAppend(String leader, Append append) {
+  private synchronized void receiveAppend(String leader, Append append) {
     try {
       AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(append.proto());
-      RaftServer follower = getFollowerServer(append.logId());
+      RaftServer.Division follower = getFollowerDivision(append.logId());
       if (request.getLeaderTerm() > firstLeaderCommit.term()) {
         firstLeaderCommit =
             new LogPosition(append.logId(), request.getLeaderTerm(), request.getLeaderCommit());
       }
       votedTerm.compareAndSet(request.getLeaderTerm(), NO_TERM);
-      CompletableFuture<AppendEntriesReplyProto> reply = follower.appendEntriesAsync(request);
-      if (request.getEntriesCount() > 0) {
+      CompletableFuture<AppendEntriesReplyProto> reply =
+          follower.getRaftServer().appendEntriesAsync(request);
+      boolean hasEntries = request.getEntriesCount() > 0;
+      boolean mayHaveVoted = hasEntries && hasTermAdvanced(follower, request.getLeaderTerm());
+      if (hasEntries) {
         // Ratis confirms a retransmitted entry at once, even while its first copy is not yet
         // synced.
         reply = reply.thenCombine(earlierAppends, (result, _) -> result);
@@ -230,8 +237,12 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
       }
       var _ =
           reply.thenAccept(result -> {
-            if (result.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
-                && request.getEntriesCount() > 0) {
+            if (hasEntries && result.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+              // After a truncation, Ratis completes a write before its sync if another write is
+              // queued (RATIS-2906). The reply to that write acknowledges both.
+              if (mayHaveVoted || follower.getRaftLog().getFlushIndex() < result.getMatchIndex()) {
+                return;
+              }
               hasAppendSucceeded = true;
             }
             exchange.send(
@@ -239,6 +250,16 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
           });
     } catch (IOException failure) {
       LOGGER.debug("dropped an append from node {}", leader, failure);
+    }
+  }
+
+  /**
+   * Ratis appends outside the lock that a vote takes (RATIS-2644), so a vote in a later term may
+   * have ignored the entries. If this returns false after the append, every such vote sees them.
+   */
+  private static boolean hasTermAdvanced(RaftServer.Division follower, long leaderTerm) {
+    synchronized (follower) {
+      return follower.getInfo().getCurrentTerm() > leaderTerm;
     }
   }
 
@@ -271,7 +292,8 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
             case INSTALL_SNAPSHOT ->
                 receiveSnapshotChunk(call, InstallSnapshotRequestProto.parseFrom(call.proto()));
             case START_ELECTION ->
-                getFollowerServer(call.logId())
+                getFollowerDivision(call.logId())
+                    .getRaftServer()
                     .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.proto()));
           };
       return reply.toByteArray();
@@ -283,15 +305,37 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private synchronized InstallSnapshotReplyProto receiveSnapshotChunk(
       Call call, InstallSnapshotRequestProto request) throws IOException {
-    RaftServer follower = getFollowerServer(call.logId());
+    RaftServer.Division follower = getFollowerDivision(call.logId());
     if (request.getSnapshotChunk().getRequestIndex() == 0) {
       directory.deleteReceivedSnapshots();
     }
-    InstallSnapshotReplyProto reply = follower.installSnapshot(request);
-    if (request.getSnapshotChunk().getDone()) {
-      directory.syncSnapshotRename();
+    if (!request.getSnapshotChunk().getDone()) {
+      return follower.getRaftServer().installSnapshot(request);
+    }
+    waitForEarlierAppends();
+    InstallSnapshotReplyProto reply = follower.getRaftServer().installSnapshot(request);
+    directory.syncSnapshotRename();
+    RaftLog log = follower.getRaftLog();
+    if (reply.getResult() == InstallSnapshotResult.SUCCESS
+        && log.getFlushIndex() < log.getNextIndex() - 1) {
+      // Ratis has reset its writer to the snapshot's index. A restart reads the later entries.
+      earlierAppends =
+          CompletableFuture.failedFuture(
+              new IOException("the log has entries after the installed snapshot"));
     }
     return reply;
+  }
+
+  /** Installing a snapshot discards queued writes and never completes them (RATIS-2902). */
+  private void waitForEarlierAppends() throws IOException {
+    try {
+      earlierAppends.get(PENDING_APPEND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new IOException(interruption);
+    } catch (ExecutionException | TimeoutException failure) {
+      throw new IOException("the writes before the snapshot have not completed", failure);
+    }
   }
 
   private RequestVoteReplyProto answerVote(long candidateLogId, RequestVoteRequestProto request)
@@ -304,7 +348,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     }
     pendingVoteCount.incrementAndGet();
     try {
-      RequestVoteReplyProto reply = getServer().requestVote(request);
+      RequestVoteReplyProto reply = getDivision().getRaftServer().requestVote(request);
       if (reply.getServerReply().getSuccess() && !request.getPreVote()) {
         votedTerm.accumulateAndGet(request.getCandidateTerm(), Math::max);
       }
@@ -340,14 +384,14 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   }
 
   /** Throws if this node has another log, whose entries may have equal terms and indexes. */
-  private RaftServer getFollowerServer(long leaderLogId) throws IOException {
-    RaftServer current = getServer();
+  private RaftServer.Division getFollowerDivision(long leaderLogId) throws IOException {
+    RaftServer.Division current = getDivision();
     directory.joinLog(leaderLogId);
     return current;
   }
 
-  private RaftServer getServer() throws IOException {
-    RaftServer current = server;
+  private RaftServer.Division getDivision() throws IOException {
+    RaftServer.Division current = division;
     if (current == null) {
       throw new IOException("the query log is not running on this node");
     }

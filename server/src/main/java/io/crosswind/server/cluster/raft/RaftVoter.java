@@ -1,5 +1,6 @@
 package io.crosswind.server.cluster.raft;
 
+import com.google.common.annotations.VisibleForTesting;
 import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.exchange.Exchange;
 import java.io.IOException;
@@ -196,7 +197,7 @@ public final class RaftVoter {
         directory.setIncomplete(true);
       }
       instance = started;
-      transport.setServer(server);
+      transport.setDivision(started.division());
     } catch (IOException | RuntimeException failure) {
       server.close();
       throw failure;
@@ -207,7 +208,7 @@ public final class RaftVoter {
     boolean isRestored = isLogRestored();
     Instance stopped = instance;
     instance = null;
-    transport.setServer(null);
+    transport.setDivision(null);
     if (stopped != null) {
       RatisInternals.closeServer(stopped.server(), stopped.division());
     }
@@ -433,6 +434,11 @@ public final class RaftVoter {
     } catch (CompletionException failure) {
       throw new IOException(failure);
     }
+  }
+
+  @VisibleForTesting
+  RaftLog getRaftLog() throws IOException {
+    return getInstance().division().getRaftLog();
   }
 
   private Instance getInstance() throws IOException {
