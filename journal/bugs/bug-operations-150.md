@@ -21,3 +21,5 @@ The two nodes then have exactly the files and messages of a cluster of three wit
 Backups of 0.2.0 get another log ID, so the majority's log survives and the two nodes lose theirs. Later backups have the majority's log ID. If their term is higher, Raft overwrites the intact logs, as `keepsTheLogOfAnIntactVoterIfTwoBackupsRanWithTheirOldConfiguration` shows.
 
 **Failed attempt.** Followers that store the configured voters dropped the appends of a leader that ranks last. With all five nodes up, the acknowledged query was still lost: that leader added the other voters. The path was not traced. From the code, the rule could also block a valid leader for good if a change of voters is reverted halfway, so it was undone. Telling the two logs apart needs an ID that changes with the voters, which changes the format and the protocol.
+
+**Second attempt.** A [history of the voters](../cluster-voter-history.md) inside Raft's configuration now keeps the intact logs, and replaces the restored ones.

@@ -24,7 +24,7 @@ record GossipElectionPolicy(GossipMembership membership) implements ElectionPoli
   public boolean isElectable(LogPosition lastPosition, boolean isLocalLogIncomplete) {
     return membership.isViewComplete(VOTE_DELAY)
         && membership.listCommittedPositions().stream()
-            .noneMatch(committed -> committed.isAfter(lastPosition))
+            .noneMatch(committed -> supersedes(committed, lastPosition))
         && getActiveVoters().stream()
             .filter(node -> !node.equals(membership.getLocalNode()))
             .noneMatch(node -> mayHaveNewerLog(node, lastPosition, isLocalLogIncomplete))
@@ -59,7 +59,7 @@ record GossipElectionPolicy(GossipMembership membership) implements ElectionPoli
         && (!role.hasLog()
             || findLastPosition(role)
                 .filter(position ->
-                    !(position.isAfter(lastPosition) || isAfterReset(position, lastPosition))
+                    !(supersedes(position, lastPosition) || isAfterReset(position, lastPosition))
                         || !role.activeVoters().contains(node))
                 .isPresent());
   }
@@ -92,6 +92,11 @@ record GossipElectionPolicy(GossipMembership membership) implements ElectionPoli
   }
 
   @Override
+  public boolean lacksVoterChange(long logId, int voterChangeCount) {
+    return membership.lacksVoterChange(logId, voterChangeCount);
+  }
+
+  @Override
   public boolean canAnswer(String node) {
     return membership.isAlive(node);
   }
@@ -108,8 +113,13 @@ record GossipElectionPolicy(GossipMembership membership) implements ElectionPoli
             && !membership.hasBeenAliveFor(node, LOG_START_TIMEOUT);
     return role.hasLog()
         && findLastPosition(role)
-            .map(position -> position.isAfter(lastPosition) && canCampaign(node, role))
+            .map(position -> supersedes(position, lastPosition) && canCampaign(node, role))
             .orElse(isLocalLogIncomplete || isStarting);
+  }
+
+  /** A copy that lacks a committed change of voters is older or has diverged, whatever its term. */
+  private static boolean supersedes(LogPosition position, LogPosition other) {
+    return position.isAfter(other) && position.voterChangeCount() >= other.voterChangeCount();
   }
 
   private boolean canCampaign(String node, NodeStatus.Role role) {

@@ -1,5 +1,6 @@
 package io.crosswind.server.cluster;
 
+import io.crosswind.server.cluster.raft.ElectionPolicy;
 import io.crosswind.server.cluster.raft.LogPosition;
 import io.crosswind.server.cluster.raft.RaftVoter;
 import io.crosswind.server.concurrent.SerialExecutors;
@@ -341,9 +342,20 @@ final class GossipMembership implements Membership {
   }
 
   private void recordCommit(LogPosition position) {
-    if (position.index() >= 0) {
-      committedPositions.merge(position.logId(), position, BinaryOperator.maxBy(LogPosition.ORDER));
+    if (position.index() >= 0 || position.voterChangeCount() > 0) {
+      committedPositions.merge(
+          position.logId(),
+          position,
+          BinaryOperator.maxBy(
+              Comparator.comparingInt(LogPosition::voterChangeCount)
+                  .thenComparing(LogPosition.ORDER)));
     }
+  }
+
+  /** See {@link ElectionPolicy#lacksVoterChange}. */
+  boolean lacksVoterChange(long copyLogId, int voterChangeCount) {
+    return voterChangeCount
+        < committedPositions.getOrDefault(copyLogId, LogPosition.NONE).voterChangeCount();
   }
 
   @Override
@@ -416,7 +428,8 @@ final class GossipMembership implements Membership {
             Set.copyOf(listConfiguredVoters()),
             usersOverLogBudget,
             findLeaderTerm(raft).isPresent() ? null : raft.lastPosition(),
-            servers.reachability());
+            servers.reachability(),
+            raft.voterChangeCount());
     recordCommit(raft.committedPosition());
     boolean isChanged =
         findStatus(localNode).filter(status -> status.role().equals(role)).isEmpty();
@@ -503,8 +516,13 @@ final class GossipMembership implements Membership {
     scheduleNotification();
   }
 
+  /** Returns 0 unless {@code node} leads a log that has every committed change of voters. */
   long getLeaderTerm(String node) {
-    return findStatus(node).map(status -> status.role().leaderTerm()).orElse(0L);
+    return findStatus(node)
+        .map(NodeStatus::role)
+        .filter(role -> !lacksVoterChange(role.logId(), role.voterChangeCount()))
+        .map(NodeStatus.Role::leaderTerm)
+        .orElse(0L);
   }
 
   private Optional<GatewayTable.Assignment> findAssignment(String server) {

@@ -50,6 +50,7 @@ record NodeStatus(
    * @param usersOverLogBudget the users for whose queries the node has no room until some expire
    * @param leaderlessLastPosition the last entry of the node's log if it knows no leader, else null
    * @param serverReachability whether the node can connect to each server that some node cannot
+   * @param voterChangeCount see {@link RaftVoter.State}
    */
   record Role(
       boolean isDraining,
@@ -64,5 +65,6 @@ record NodeStatus(
       Set<String> configuredVoters,
       Set<String> usersOverLogBudget,
       @Nullable LogPosition leaderlessLastPosition,
-      Map<String, Boolean> serverReachability) {}
+      Map<String, Boolean> serverReachability,
+      int voterChangeCount) {}
 }

@@ -77,7 +77,7 @@ final class VoterSupervisor {
       } else if (voter.isReplacementDue()) {
         voter.stop();
         LOGGER.info(
-            "the query log was upgraded without this node; moved the old copy to {}",
+            "the query log was upgraded or changed its voters without this node; moved the old copy to {}",
             voter.moveStorageAside());
       } else if (hasDamagedVoterList()) {
         voter.stop();
@@ -268,6 +268,7 @@ final class VoterSupervisor {
     if (rank >= 0
         && candidates.size() > state.voters().size() / 2
         && !state.isElectionPending()
+        && !membership.lacksVoterChange(state.lastPosition().logId(), state.voterChangeCount())
         && electionPolicy.isElectable(state.lastPosition(), !voter.isLogComplete())
         && electionTimer.tryStartAttempt(
             state.term(),

@@ -9,7 +9,6 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Bytes;
 import com.google.common.reflect.Reflection;
-import io.crosswind.server.IntermittentFailure;
 import io.crosswind.server.cluster.raft.ElectionPolicy;
 import io.crosswind.server.cluster.raft.LogPosition;
 import io.crosswind.server.cluster.raft.RaftVoter;
@@ -224,7 +223,6 @@ class LogRecoveryTest {
   }
 
   @Test
-  @IntermittentFailure("both logs have the same ID, so Raft keeps that of the higher term")
   void keepsTheLogOfAnIntactVoterIfTwoBackupsRanWithTheirOldConfiguration() throws IOException {
     ClusterConfig config = addVotersAndRestoreTwoBackups(/* isUpgraded= */ false);
     startRestoredVotersWithOldConfig(config);
@@ -238,6 +236,52 @@ class LogRecoveryTest {
                 .during(Duration.ofSeconds(5))
                 .atMost(Duration.ofSeconds(8))
                 .until(() -> hasEntry("n2", "acknowledged")));
+    assertThat(getMembership("n2").findLeader()).isEmpty();
+
+    startNodes("n3", "n4");
+    waitForVoters(FIVE_VOTERS);
+    assertSaved("acknowledged", FIVE_VOTERS);
+    for (String node : List.of("n0", "n1")) {
+      assertThat(directory.resolve(node, "query-log.damaged")).exists();
+      assertThat(hasEntry(node, "diverged")).isFalse();
+    }
+  }
+
+  @Test
+  void keepsTheLogOfTheLaterVotersIfTwoBackupsDivergedInTheSameTerm() throws IOException {
+    ClusterConfig config = addVotersAndRestoreTwoBackups(/* isUpgraded= */ false);
+    ClusterConfig oldConfig = ClusterTest.selectNodes(config, config.nodes().subList(0, 3));
+    cluster.updateConfig(oldConfig);
+    startNodes("n0", "n1");
+    saveQuery("n0", "diverged", "SELECT 1");
+
+    cluster.updateConfig(config);
+    startNodes("n2", "n3", "n4");
+    waitForVoters(FIVE_VOTERS);
+
+    assertSaved("acknowledged", FIVE_VOTERS);
+    saveQuery("n0", "later", "SELECT 1");
+    for (String node : FIVE_VOTERS) {
+      waitUntil(() -> cluster.getNode(node).cluster().countLocalQueries() == 3);
+      assertThat(hasEntry(node, "diverged")).as(node).isFalse();
+    }
+  }
+
+  @Test
+  void formsAQuorumWithAVoterThatMissedAChangeOfVoters() throws IOException {
+    ClusterConfig config = startThreeOfFiveVoters();
+    stopNodes("n2");
+    cluster.updateConfig(ClusterTest.selectNodes(config, config.nodes().subList(0, 4)));
+    startNodes("n3");
+    waitUntil(
+        () -> getMembership("n3").findStatus("n3").orElseThrow().role().activeVoters().size() == 4);
+    saveQuery("n0", "acknowledged", "SELECT 1");
+    stopNodes("n0", "n1", "n3");
+
+    startNodes("n0", "n1", "n2");
+
+    assertSaved("acknowledged", VOTERS);
+    saveQuery("n2", "later", "SELECT 1");
   }
 
   @Test

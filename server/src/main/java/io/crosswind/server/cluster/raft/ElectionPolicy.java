@@ -12,6 +12,13 @@ public interface ElectionPolicy {
   /** Returns whether this node may start a log whose only voter it is, which needs no votes. */
   boolean canLeadAlone(LogPosition lastPosition);
 
+  /**
+   * Returns whether a copy of the log with {@code voterChangeCount} changes lacks a committed one.
+   */
+  default boolean lacksVoterChange(long logId, int voterChangeCount) {
+    return false;
+  }
+
   /** Returns false if waiting for the vote of {@code node} would only delay the outcome. */
   boolean canAnswer(String node);
 }

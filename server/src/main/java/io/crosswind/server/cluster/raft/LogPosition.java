@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logId positive for a new log, negative for one that 0.2.0 or an earlier version created,
  *     and 0 until the log's first leader of this version has chosen it
+ * @param voterChangeCount the changes of voters that the entry's copy shows to be committed
  */
-public record LogPosition(long logId, long term, long index) {
-  public static final LogPosition NONE = new LogPosition(0, 0, -1);
+public record LogPosition(long logId, long term, long index, int voterChangeCount) {
+  public static final LogPosition NONE = new LogPosition(0, 0, -1, 0);
   public static final Comparator<LogPosition> ORDER =
       Comparator.comparingLong(LogPosition::term).thenComparingLong(LogPosition::index);
 
@@ -24,10 +25,11 @@ public record LogPosition(long logId, long term, long index) {
   }
 
   /** A null {@code entry}, or one of term 0, is the position of an empty log. */
-  static LogPosition of(long logId, @Nullable TermIndex entry) {
+  static LogPosition of(long logId, @Nullable TermIndex entry, VoterHistory history) {
     return entry == null || entry.getTerm() == 0
-        ? new LogPosition(logId, 0, -1)
-        : new LogPosition(logId, entry.getTerm(), entry.getIndex());
+        ? new LogPosition(logId, 0, -1, history.countCommittedChanges())
+        : new LogPosition(
+            logId, entry.getTerm(), entry.getIndex(), history.countCommittedChanges());
   }
 
   /**

@@ -169,8 +169,8 @@ final class PipelinedLogAppender extends LogAppenderBase {
     Transmission transmission =
         transport.sendAppend(
             getFollowerId().toString(),
-            getLeaderState()
-                .newAppendEntriesRequestProto(getFollower(), entries, previous, callId));
+            getLeaderState().newAppendEntriesRequestProto(getFollower(), entries, previous, callId),
+            VoterHistory.readConfiguration(getServer().getRaftConf()));
     getFollower().updateLastRpcSendTime(entries.isEmpty());
     return transmission;
   }

@@ -60,7 +60,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private static final long NO_TERM = -1;
 
-  record Append(long logId, byte[] proto) {}
+  record Append(long logId, byte[] proto, VoterHistory history) {}
 
   record AppendReply(byte[] proto) {}
 
@@ -70,11 +70,13 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     START_ELECTION
   }
 
-  record Call(long logId, Procedure procedure, byte[] proto) implements Exchange.UrgentRequest {}
+  record Call(long logId, Procedure procedure, byte[] proto, VoterHistory history)
+      implements Exchange.UrgentRequest {}
 
   private final Exchange exchange;
   private final LogDirectory directory;
   private final ElectionPolicy electionPolicy;
+  private final VoterHistoryCheck historyCheck = new VoterHistoryCheck();
   private final Map<String, PipelinedLogAppender> appenders = new ConcurrentHashMap<>();
 
   private final Executor appendExecutor =
@@ -106,6 +108,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     earlierAppends = CompletableFuture.completedFuture(null);
     hasAppendSucceeded = false;
     firstLeaderCommit = LogPosition.NONE;
+    historyCheck.resetLeadership();
     division = startedDivision;
   }
 
@@ -114,6 +117,11 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     return target.term() > 0
         && committed.term() == target.term()
         && committed.index() >= target.index();
+  }
+
+  /** See {@link VoterHistoryCheck#hasMissedChange}. */
+  boolean hasMissedVoterChange() {
+    return historyCheck.hasMissedChange();
   }
 
   boolean canAnswer(String node) {
@@ -138,10 +146,11 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     return pendingVoteCount.get() > 0 || votedTerm.get() == term;
   }
 
-  Transmission sendAppend(String follower, AppendEntriesRequestProto request) {
+  Transmission sendAppend(
+      String follower, AppendEntriesRequestProto request, VoterHistory history) {
     byte[] proto = request.toBuilder().clearCommitInfos().build().toByteArray();
     return exchange.send(
-        follower, new Append(directory.getLogId(), proto), Exchange.Priority.REPLICATED);
+        follower, new Append(directory.getLogId(), proto, history), Exchange.Priority.REPLICATED);
   }
 
   @Override
@@ -154,7 +163,9 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    if (!isElectable(directory.getLogId(), request)) {
+    VoterHistory history = readHistory();
+    if (!isElectable(directory.getLogId(), request, history)
+        || electionPolicy.lacksVoterChange(directory.getLogId(), history.countChanges())) {
       // Ratis treats a failed request as a lost election and waits for the next timeout.
       throw new IOException("this node's log lacks committed entries");
     }
@@ -172,7 +183,8 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   }
 
   /** Completes with an encoded {@link InstallSnapshotReplyProto}. */
-  CompletableFuture<byte[]> sendSnapshotChunk(InstallSnapshotRequestProto request) {
+  CompletableFuture<byte[]> sendSnapshotChunk(InstallSnapshotRequestProto request)
+      throws IOException {
     return startCall(
         request.getServerRequest(), Procedure.INSTALL_SNAPSHOT, request, SNAPSHOT_CHUNK_TIMEOUT);
   }
@@ -220,9 +232,11 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     try {
       AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(append.proto());
       RaftServer.Division follower = getFollowerDivision(append.logId());
+      historyCheck.checkLeader(
+          follower, append.logId(), leader, request.getLeaderTerm(), append.history());
       if (request.getLeaderTerm() > firstLeaderCommit.term()) {
         firstLeaderCommit =
-            new LogPosition(append.logId(), request.getLeaderTerm(), request.getLeaderCommit());
+            new LogPosition(append.logId(), request.getLeaderTerm(), request.getLeaderCommit(), 0);
       }
       votedTerm.compareAndSet(request.getLeaderTerm(), NO_TERM);
       CompletableFuture<AppendEntriesReplyProto> reply =
@@ -287,8 +301,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     try {
       MessageLite reply =
           switch (call.procedure()) {
-            case REQUEST_VOTE ->
-                answerVote(call.logId(), RequestVoteRequestProto.parseFrom(call.proto()));
+            case REQUEST_VOTE -> answerVote(call, RequestVoteRequestProto.parseFrom(call.proto()));
             case INSTALL_SNAPSHOT ->
                 receiveSnapshotChunk(call, InstallSnapshotRequestProto.parseFrom(call.proto()));
             case START_ELECTION ->
@@ -306,6 +319,12 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private synchronized InstallSnapshotReplyProto receiveSnapshotChunk(
       Call call, InstallSnapshotRequestProto request) throws IOException {
     RaftServer.Division follower = getFollowerDivision(call.logId());
+    historyCheck.checkLeader(
+        follower,
+        call.logId(),
+        request.getServerRequest().getRequestorId().toStringUtf8(),
+        request.getLeaderTerm(),
+        call.history());
     if (request.getSnapshotChunk().getRequestIndex() == 0) {
       directory.deleteReceivedSnapshots();
     }
@@ -338,14 +357,17 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     }
   }
 
-  private RequestVoteReplyProto answerVote(long candidateLogId, RequestVoteRequestProto request)
+  private RequestVoteReplyProto answerVote(Call call, RequestVoteRequestProto request)
       throws IOException {
+    long candidateLogId = call.logId();
     if (candidateLogId == 0 && !request.getPreVote()) {
       directory.recordFirstElection();
     }
-    if (!directory.canBelongTo(candidateLogId) || !isElectable(candidateLogId, request)) {
+    if (!directory.canBelongTo(candidateLogId)
+        || !isElectable(candidateLogId, request, call.history())) {
       throw new IOException("the candidate's log lacks committed entries");
     }
+    historyCheck.checkCandidate(getDivision(), candidateLogId, request, call.history());
     pendingVoteCount.incrementAndGet();
     try {
       RequestVoteReplyProto reply = getDivision().getRaftServer().requestVote(request);
@@ -358,15 +380,16 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     }
   }
 
-  private boolean isElectable(long logId, RequestVoteRequestProto request) {
+  private boolean isElectable(long logId, RequestVoteRequestProto request, VoterHistory history) {
     return electionPolicy.isElectable(
-        LogPosition.of(logId, TermIndex.valueOf(request.getCandidateLastEntry())),
+        LogPosition.of(logId, TermIndex.valueOf(request.getCandidateLastEntry()), history),
         directory.isIncomplete());
   }
 
   private CompletableFuture<byte[]> startCall(
-      RaftRpcRequestProto header, Procedure procedure, MessageLite request, Duration timeout) {
-    Call call = new Call(directory.getLogId(), procedure, request.toByteArray());
+      RaftRpcRequestProto header, Procedure procedure, MessageLite request, Duration timeout)
+      throws IOException {
+    Call call = new Call(directory.getLogId(), procedure, request.toByteArray(), readHistory());
     return exchange.call(header.getReplyId().toStringUtf8(), call, byte[].class, timeout);
   }
 
@@ -388,6 +411,10 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     RaftServer.Division current = getDivision();
     directory.joinLog(leaderLogId);
     return current;
+  }
+
+  private VoterHistory readHistory() throws IOException {
+    return VoterHistory.readConfiguration(getDivision().getRaftConf());
   }
 
   private RaftServer.Division getDivision() throws IOException {

@@ -53,6 +53,7 @@ public final class RaftVoter {
    * @param voters the old voters until a change of voters is complete
    * @param isElectionPending whether this node is a candidate or a leader, or has voted for another
    *     node in {@code term} and not yet heard from a leader
+   * @param voterChangeCount the changes of voters in this copy, including one in progress
    */
   public record State(
       long leaderTerm,
@@ -61,9 +62,10 @@ public final class RaftVoter {
       LogPosition lastPosition,
       LogPosition committedPosition,
       Set<String> voters,
-      boolean isElectionPending) {
+      boolean isElectionPending,
+      int voterChangeCount) {
     public static final State STOPPED =
-        new State(0, null, 0, LogPosition.NONE, LogPosition.NONE, Set.of(), false);
+        new State(0, null, 0, LogPosition.NONE, LogPosition.NONE, Set.of(), false, 0);
 
     public long lastIndex() {
       return lastPosition.index();
@@ -140,9 +142,9 @@ public final class RaftVoter {
     return isStarted() ? directory.canBelongTo(leaderLogId) : !isStartRefused;
   }
 
-  /** Returns whether the stored log has no ID, and a leader was elected without it. */
+  /** Returns whether a leader exists of whose log the stored one cannot be shown to be a copy. */
   public boolean isReplacementDue() {
-    return directory.isReplacementDue();
+    return directory.isReplacementDue() || transport.hasMissedVoterChange();
   }
 
   /**
@@ -159,7 +161,7 @@ public final class RaftVoter {
     isStartRefused =
         stored.voters().equals(Set.of(localId.toString()))
             && !electionPolicy.canLeadAlone(
-                LogPosition.of(directory.getLogId(), stored.lastEntry()));
+                LogPosition.of(directory.getLogId(), stored.lastEntry(), VoterHistory.EMPTY));
     if (isStartRefused) {
       return;
     }
@@ -304,6 +306,7 @@ public final class RaftVoter {
   private State readState(Instance current) {
     RaftServer.Division division = current.division();
     RaftConfiguration configuration = division.getRaftConf();
+    VoterHistory history = VoterHistory.readConfiguration(configuration);
     RaftLog log = division.getRaftLog();
     long term = division.getInfo().getCurrentTerm();
     RaftPeerId leader = division.getInfo().isFollower() ? division.getInfo().getLeaderId() : null;
@@ -311,20 +314,24 @@ public final class RaftVoter {
         division.getInfo().isLeaderReady() ? term : 0,
         leader == null ? null : leader.toString(),
         term,
-        toPosition(current, log.getLastEntryTermIndex()),
-        toPosition(current, log.getTermIndex(log.getLastCommittedIndex())),
+        toPosition(current, log.getLastEntryTermIndex(), history),
+        toPosition(current, log.getTermIndex(log.getLastCommittedIndex()), history),
         (configuration.getPreviousPeers().isEmpty()
                 ? configuration.getCurrentPeers()
                 : configuration.getPreviousPeers())
             .stream().map(peer -> peer.getId().toString()).collect(Collectors.toSet()),
-        !division.getInfo().isFollower() || transport.isAwaitingLeader(term));
+        !division.getInfo().isFollower() || transport.isAwaitingLeader(term),
+        history.countChanges());
   }
 
   /** {@code entry} is null if the log is empty or a snapshot has replaced the entry. */
-  private LogPosition toPosition(Instance current, @Nullable TermIndex entry) {
+  private LogPosition toPosition(
+      Instance current, @Nullable TermIndex entry, VoterHistory history) {
     SnapshotInfo snapshot = current.stateMachine().getLatestSnapshot();
     return LogPosition.of(
-        directory.getLogId(), entry == null && snapshot != null ? snapshot.getTermIndex() : entry);
+        directory.getLogId(),
+        entry == null && snapshot != null ? snapshot.getTermIndex() : entry,
+        history);
   }
 
   /**
@@ -406,9 +413,10 @@ public final class RaftVoter {
   }
 
   public void changeVoters(Collection<String> voters) throws IOException {
+    VoterHistory history = VoterHistory.readConfiguration(getInstance().division().getRaftConf());
     var request =
         new SetConfigurationRequest(
-            clientId, localId, GROUP_ID, CallId.getAndIncrement(), toPeers(voters));
+            clientId, localId, GROUP_ID, CallId.getAndIncrement(), history.createPeers(voters));
     awaitReply(server -> server.setConfigurationAsync(request));
   }
 

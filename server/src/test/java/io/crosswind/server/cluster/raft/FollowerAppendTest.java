@@ -270,7 +270,9 @@ class FollowerAppendTest {
     }
     Stream.of(entries).map(FollowerAppendTest::createEntry).forEach(request::addEntries);
     ((BiConsumer<String, Object>) requireNonNull(handlers.get(RaftTransport.Append.class)))
-        .accept(leader, new RaftTransport.Append(LOG_ID, request.build().toByteArray()));
+        .accept(
+            leader,
+            new RaftTransport.Append(LOG_ID, request.build().toByteArray(), VoterHistory.EMPTY));
   }
 
   private byte[] sendSnapshot(TermIndex lastEntry) throws IOException {
@@ -299,7 +301,9 @@ class FollowerAppendTest {
   private byte[] callFollower(RaftTransport.Procedure procedure, MessageLite request) {
     return ((BiFunction<String, Object, byte[]>)
             requireNonNull(handlers.get(RaftTransport.Call.class)))
-        .apply("first", new RaftTransport.Call(LOG_ID, procedure, request.toByteArray()));
+        .apply(
+            "first",
+            new RaftTransport.Call(LOG_ID, procedure, request.toByteArray(), VoterHistory.EMPTY));
   }
 
   private static LogEntryProto createEntry(TermIndex position) {
