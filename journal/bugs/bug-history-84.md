@@ -1,4 +1,4 @@
-# history-84: an expired result returned after a holder restarted (partly fixed)
+# history-84: an expired result returned after a holder restarted
 
 **Found by** an independent test of clocks, retention and overload.
 
@@ -16,3 +16,5 @@ restarted too, or is unreachable. `expiredResultStaysExpiredAfterTheNodeThatRepo
 **Test.** `ReplicatedResultStoreTest.expiredResultStaysExpiredAfterItsOnlyHolderRestarts` and `resultThatExpiredWhileAHolderWasDownStaysExpired`.
 
 **Cost.** A new message type. The first read of such a copy waits for one call to each live node, at most 2 s.
+
+**Second fix.** The tombstones were a second authority beside the query log, and are deleted. The log's clock now decides the 410, as for small results. Files stay longer by the retention, at most two minutes, and a missing file is 410 only once every node has answered. `ResultExpiryTest` replaces the expected failure. An expired result is 503 on a node that needs the leader to confirm its age and has none.

@@ -1,7 +1,6 @@
 package io.crosswind.server.results;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Comparators;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -24,7 +23,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,36 +35,23 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedResultStore.class);
   private static final Pattern CURSOR_PATTERN = Pattern.compile("[0-9]{1,9}");
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
-  private static final Duration TOMBSTONE_LOOKUP_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(10);
 
-  /** Longer than a report outlives its result. */
-  private static final Duration EXPIRED_NAME_RETENTION = Duration.ofMinutes(15);
+  /** Covers the two steps of the query log's clock by which it may end a retention late. */
+  private static final Duration MAX_EXTRA_RETENTION = Duration.ofMinutes(2);
 
   private static final long RETRY_AFTER_MILLIS = 1_000;
 
   private record Read(String name, int pageIndex) {}
 
-  private record ReadResponse(Optional<ResultFile.Excerpt> excerpt, boolean hasExpired) {}
-
-  /** Asks whether the receiver has reported result {@code name} to a client as expired. */
-  private record TombstoneLookup(String name) {}
+  private record ReadResponse(Optional<ResultFile.Excerpt> excerpt) {}
 
   private final Exchange exchange;
   private final Membership membership;
   private final ResultDirectory directory;
   private final ResultReplicator replicator;
   private final ResultRepairer repairer;
-  private final Cache<String, Boolean> expiredNames =
-      CacheBuilder.newBuilder().expireAfterWrite(EXPIRED_NAME_RETENTION).build();
-
-  /**
-   * The results that this node has reported to a client as expired. No copy may be served again.
-   */
-  private final Cache<String, Boolean> tombstones =
-      CacheBuilder.newBuilder().expireAfterWrite(EXPIRED_NAME_RETENTION).build();
-
   private final List<PeriodicTask> tasks;
   private volatile Predicate<String> isQueryFinished = _ -> false;
   private volatile Duration queryTimeout = Duration.ZERO;
@@ -85,7 +70,6 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
     replicator = new ResultReplicator(directory, exchange, membership);
     repairer = new ResultRepairer(directory, replicator, exchange, membership);
     exchange.registerCallHandler(Read.class, (_, read) -> readLocalPage(read));
-    exchange.registerCallHandler(TombstoneLookup.class, (_, lookup) -> hasTombstone(lookup.name()));
     var repair =
         new PeriodicTask(
             "result-repair",
@@ -113,7 +97,11 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
 
   public void updateConfig(ClusterConfig config) {
     // A result is committed shortly before its query finishes, from which the retention counts.
-    retention = MAINTENANCE_INTERVAL.plusSeconds(config.limits().resultRetentionSeconds());
+    Duration configured = Duration.ofSeconds(config.limits().resultRetentionSeconds());
+    retention =
+        MAINTENANCE_INTERVAL
+            .plus(configured)
+            .plus(Comparators.min(configured, MAX_EXTRA_RETENTION));
     queryTimeout = Duration.ofMillis(config.limits().queryTimeoutMs());
   }
 
@@ -161,15 +149,11 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
         new Read(
             ResultDirectory.formatName(queryId, attempt),
             cursor == null ? 0 : Integer.parseInt(cursor));
-    if (hasTombstone(read.name())) {
-      return Optional.empty();
-    }
     Set<String> silentNodes =
         new TreeSet<>(membership.listNodes().stream().map(NodeConfig::id).toList());
     // A repair may have put a copy on any node, so the others are asked after the holders.
     List<String> nodes = new ArrayList<>(replicator.listPeers());
     nodes.sort(Comparator.comparing(node -> !holders.contains(node)));
-    boolean hasExpired = false;
     nodes.addFirst(membership.getLocalNode());
     Duration timeout =
         READ_TIMEOUT.plusSeconds(
@@ -191,14 +175,11 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
         continue;
       }
       silentNodes.remove(node);
-      hasExpired |= response.hasExpired();
       if (response.excerpt().isPresent()) {
         return response.excerpt().map(excerpt -> decodePage(excerpt, read.pageIndex()));
       }
     }
-    if (hasExpired) {
-      tombstones.put(read.name(), true);
-    } else if (!silentNodes.isEmpty()) {
+    if (!silentNodes.isEmpty()) {
       throw new QueryException(
           QueryError.ofRefusal(
               SqlState.CANNOT_CONNECT_NOW,
@@ -213,51 +194,16 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
     tasks.forEach(PeriodicTask::close);
   }
 
-  private boolean hasTombstone(String name) {
-    return tombstones.asMap().containsKey(name);
-  }
-
-  /**
-   * A peer that does not answer counts as having no tombstone, so that the result stays readable.
-   */
-  private boolean hasPeerTombstone(String name) {
-    List<CompletableFuture<Boolean>> responses =
-        replicator.listPeers().stream()
-            .filter(membership::isAlive)
-            .map(node ->
-                exchange
-                    .call(node, new TombstoneLookup(name), Boolean.class, TOMBSTONE_LOOKUP_TIMEOUT)
-                    .exceptionally(_ -> false))
-            .toList();
-    return responses.stream().anyMatch(CompletableFuture::join);
-  }
-
   private ReadResponse readLocalPage(Read read) {
-    if (isExpired(read.name())
-        || hasTombstone(read.name())
-        || (directory.needsExpiryCheck(read.name()) && hasPeerTombstone(read.name()))) {
-      // A restart could renew the file, so it is deleted before the response.
-      expireResult(read.name());
-      return new ReadResponse(Optional.empty(), true);
-    }
-    directory.markExpiryChecked(read.name());
-    if (directory.findAge(read.name()).filter(age -> age.compareTo(retention) <= 0).isPresent()) {
+    if (directory.findAge(read.name()).isPresent()) {
       try {
         return new ReadResponse(
-            Optional.of(ResultFile.readExcerpt(directory.getPath(read.name()), read.pageIndex())),
-            false);
+            Optional.of(ResultFile.readExcerpt(directory.getPath(read.name()), read.pageIndex())));
       } catch (IOException failure) {
         repairer.reportDamage(read.name(), failure);
       }
     }
-    return new ReadResponse(Optional.empty(), isExpired(read.name()));
-  }
-
-  private boolean isExpired(String name) {
-    return directory
-        .findAge(name)
-        .map(age -> age.compareTo(retention) > 0)
-        .orElseGet(() -> expiredNames.asMap().containsKey(name));
+    return new ReadResponse(Optional.empty());
   }
 
   private static ResultPage decodePage(ResultFile.Excerpt excerpt, int pageIndex) {
@@ -281,18 +227,13 @@ public final class ReplicatedResultStore implements ResultStore, AutoCloseable {
       LOGGER.warn("cannot store the clock of the results: {}", failure.toString());
     }
     for (String name : directory.listNames()) {
-      if (isExpired(name)) {
-        expireResult(name);
+      if (directory.findAge(name).filter(age -> age.compareTo(retention) > 0).isPresent()) {
+        try {
+          directory.deleteResult(name);
+        } catch (IOException failure) {
+          LOGGER.warn("cannot delete the expired result {}", name, failure);
+        }
       }
-    }
-  }
-
-  private void expireResult(String name) {
-    expiredNames.put(name, true);
-    try {
-      directory.deleteResult(name);
-    } catch (IOException failure) {
-      LOGGER.warn("cannot delete the expired result {}", name, failure);
     }
   }
 

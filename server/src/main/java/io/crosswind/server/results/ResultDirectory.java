@@ -51,7 +51,6 @@ final class ResultDirectory {
   private final Instant startTime;
   private final long startNanos = System.nanoTime();
   private final Set<String> unconfirmedNames = ConcurrentHashMap.newKeySet();
-  private final Set<String> recoveredNames = ConcurrentHashMap.newKeySet();
   private final Set<String> damagedNames = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> commitNanos = new ConcurrentHashMap<>();
 
@@ -67,7 +66,6 @@ final class ResultDirectory {
         } else if (NAME_PATTERN.matcher(name).matches()) {
           Duration age = Duration.between(Files.getLastModifiedTime(file).toInstant(), startTime);
           commitNanos.put(name, System.nanoTime() - Math.max(0, age.toNanos()));
-          recoveredNames.add(name);
           if (age.compareTo(MAX_UNCONFIRMED_AGE) < 0) {
             unconfirmedNames.add(name);
           }
@@ -168,18 +166,6 @@ final class ResultDirectory {
     }
   }
 
-  /**
-   * Returns whether the copy was found at the start or came from a repair, and {@link
-   * #markExpiryChecked} has not been called since. Its age may be lower than that of other copies.
-   */
-  boolean needsExpiryCheck(String name) {
-    return recoveredNames.contains(name);
-  }
-
-  void markExpiryChecked(String name) {
-    recoveredNames.remove(name);
-  }
-
   /** A damaged file is kept, because the other copy may be damaged in other pages. */
   boolean hasIntactCopy(String name) {
     return commitNanos.containsKey(name)
@@ -222,9 +208,6 @@ final class ResultDirectory {
     Files.setLastModifiedTime(temporaryPath, FileTime.from(readClock().minus(age)));
     file.force(true);
     Files.move(temporaryPath, getPath(name), StandardCopyOption.ATOMIC_MOVE);
-    if (!age.isZero()) {
-      recoveredNames.add(name);
-    }
     commitNanos.put(name, System.nanoTime() - age.toNanos());
     damagedNames.remove(name);
     if (!age.isPositive()) {
@@ -237,7 +220,6 @@ final class ResultDirectory {
 
   void deleteResult(String name) throws IOException {
     commitNanos.remove(name);
-    recoveredNames.remove(name);
     unconfirmedNames.remove(name);
     damagedNames.remove(name);
     Files.deleteIfExists(getPath(name));

@@ -17,9 +17,9 @@ public interface ResultStore {
   ResultWriter createResult(String queryId, int attempt, List<ResultColumn> columns);
 
   /**
-   * Returns a page from any of {@code holders}; empty if the result is lost or expired. Throws
-   * 22023 for an invalid cursor, and 57P03 if no reachable node has it and some node is
-   * unreachable.
+   * Returns a page from any of {@code holders}; empty if no node has the result. The query log
+   * decides whether it has expired. Throws 22023 for an invalid cursor, and 57P03 if no reachable
+   * node has it and some node is unreachable.
    */
   Optional<ResultPage> readPage(
       String queryId, int attempt, List<String> holders, @Nullable String cursor);

@@ -319,52 +319,18 @@ class ReplicatedResultStoreTest {
   }
 
   @Test
-  void resultThatExpiredWhileAHolderWasDownStaysExpired() throws IOException {
+  void reportsNoLossWhileAHolderWithALongerLivedCopyIsDown() throws IOException {
     try (TestCluster cluster = startClusterWithShortRetention(3)) {
       List<String> holders = writeResult(cluster.getNode("n0").results(), List.of("value"));
       cluster.stopNode("n0");
       await()
           .atMost(TestCluster.TIMEOUT)
-          .ignoreException(QueryException.class)
-          .until(() -> cluster.getNode("n1").results().readPage("q", 1, holders, null).isEmpty());
+          .until(() ->
+              Stream.of("n1", "n2")
+                  .noneMatch(node -> Files.exists(directory.resolve(node, "results", "q.1"))));
 
-      cluster.startNode("n0");
-      cluster.awaitQuorum();
-
-      for (String node : List.of("n0", "n1", "n2")) {
-        assertThat(cluster.getNode(node).results().readPage("q", 1, holders, null))
-            .as(node)
-            .isEmpty();
-      }
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "tombstones are only in memory, and downtime counts for at most a minute",
-      withExceptions = AssertionError.class)
-  void expiredResultStaysExpiredAfterTheNodeThatReportedItRestarts() throws IOException {
-    try (TestCluster cluster = startClusterWithShortRetention(3)) {
-      List<String> holders = writeResult(cluster.getNode("n0").results(), List.of("value"));
-      cluster.stopNode("n0");
-      await()
-          .atMost(TestCluster.TIMEOUT)
-          .ignoreException(QueryException.class)
-          .until(() -> cluster.getNode("n1").results().readPage("q", 1, holders, null).isEmpty());
-
-      cluster.stopNode("n1");
-      cluster.startNode("n1");
-      // The copy starts with age 0, as after a long downtime, and gets the default retention.
-      Files.setLastModifiedTime(
-          directory.resolve("n0", "results", "q.1"), FileTime.from(Instant.now().plusSeconds(600)));
-      cluster.startNode("n0");
-      cluster
-          .getNode("n0")
-          .results()
-          .updateConfig(TestConfigs.createConfig(directory, 3, "sources: []"));
-      cluster.awaitQuorum();
-
-      assertThat(cluster.getNode("n0").results().readPage("q", 1, holders, null)).isEmpty();
+      assertThatThrownBy(() -> cluster.getNode("n1").results().readPage("q", 1, holders, null))
+          .hasMessageContaining("unreachable");
     }
   }
 

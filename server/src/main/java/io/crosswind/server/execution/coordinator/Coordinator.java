@@ -164,16 +164,10 @@ public final class Coordinator implements QueryService, AutoCloseable {
 
   @Override
   public Optional<ResultPage> readResultPage(String id, @Nullable String cursor) {
-    Optional<SavedQuery> query = services.queryLog().findQuery(id);
-    if (query.isPresent() && query.get().inlineResult() != null) {
-      return StoredQuery.readInlineResult(query.get(), cursor, services);
-    }
-    return query
-        .filter(saved -> !saved.resultNodes().isEmpty())
-        .flatMap(saved ->
-            services
-                .resultStore()
-                .readPage(id, saved.report().attempt(), saved.resultNodes(), cursor));
+    return services
+        .queryLog()
+        .findQuery(id)
+        .flatMap(query -> StoredQuery.readResultPage(query, cursor, services));
   }
 
   @Override

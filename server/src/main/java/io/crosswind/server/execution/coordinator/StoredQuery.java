@@ -57,15 +57,23 @@ final class StoredQuery {
     }
   }
 
-  /** Returns empty once the result has expired; the log keeps its entry somewhat longer. */
-  static Optional<ResultPage> readInlineResult(
+  /** Returns empty once the result has expired; its log entry and files remain somewhat longer. */
+  static Optional<ResultPage> readResultPage(
       SavedQuery query, @Nullable String cursor, CoordinatorServices services) {
+    QueryReport report = query.report();
+    if (query.inlineResult() == null) {
+      return query.resultNodes().isEmpty() || services.queryLog().hasRetentionEnded(report)
+          ? Optional.empty()
+          : services
+              .resultStore()
+              .readPage(report.id(), report.attempt(), query.resultNodes(), cursor);
+    }
     if (cursor != null && !cursor.equals("0")) {
       throw new QueryException(
           SqlState.INVALID_PARAMETER_VALUE, "cursor must be a next_cursor of this result");
     }
-    return Optional.ofNullable(query.inlineResult())
-        .filter(_ -> !services.queryLog().hasRetentionEnded(query.report()));
+    return Optional.of(query.inlineResult())
+        .filter(_ -> !services.queryLog().hasRetentionEnded(report));
   }
 
   private static void deliverResult(
