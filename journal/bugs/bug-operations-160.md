@@ -13,3 +13,5 @@
 **Test.** `ReturningGatewayTest.keepsTheImportOfANewQueryLogBesideACacheOfTheOldLog` and `LogRecoveryTest.derivesTheIdOfANewLogFromItsCreationTime`, which failed without the fix.
 
 **Cost.** The IDs of two logs from the same millisecond differ only in 20 random bits.
+
+**Second fix.** A cached schema, now of version 8, stores the ID of the log whose gateway imported it. Any import of the current log outranks the others, so clocks order only two earlier logs. The first test now also runs with the clock set back.

@@ -110,7 +110,8 @@ public final class CatalogService implements AutoCloseable {
       boolean isRefresh,
       TableBindings bindings,
       List<PartitionDeclaration> declarations,
-      long knownImportNumber) {}
+      long knownImportNumber,
+      long knownLogId) {}
 
   /** {@code state} is null if the caller has it already, or if there is none yet. */
   public record StateResponse(@Nullable SourceState state) {}
@@ -502,7 +503,10 @@ public final class CatalogService implements AutoCloseable {
             source,
             state,
             (known, _) ->
-                state.schema() != null && state.importNumber() >= known.importNumber()
+                state.schema() != null
+                        && !known
+                            .getImportPosition()
+                            .isAfter(state.getImportPosition(), membership.getLogId())
                     ? state
                     : new SourceState(
                         // A differing version repeats the request until the gateway has caught up.
@@ -512,7 +516,8 @@ public final class CatalogService implements AutoCloseable {
                         known.checks(),
                         state.error(),
                         known.samples(),
-                        known.importNumber()));
+                        known.importNumber(),
+                        known.logId()));
     isStale.set(true);
     sleeper.wakeUp();
     if (merged.schema() != null) {
@@ -565,7 +570,8 @@ public final class CatalogService implements AutoCloseable {
                 .stream()
                 .filter(declaration -> state.findCheck(declaration).isEmpty())
                 .toList(),
-        state == null ? 0 : state.importNumber());
+        state == null ? 0 : state.importNumber(),
+        state == null ? 0 : state.logId());
   }
 
   private List<String> listPeers() {
@@ -663,7 +669,9 @@ public final class CatalogService implements AutoCloseable {
     SourceWatcher watcher = watchers.get(request.source());
     if (watcher != null) {
       watcher.mergeBindings(request.bindings());
-      watcher.recoverNewerState(request.knownImportNumber(), () -> collectStates(request.source()));
+      watcher.recoverNewerState(
+          new ImportPosition(request.knownLogId(), request.knownImportNumber()),
+          () -> collectStates(request.source()));
       watcher.addDeclarations(request.declarations());
       if (request.isRefresh()) {
         watcher.refreshSchema();

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param schema the last successful import, or null if there has been none
  * @param samples the statistics that {@link #applySamples} puts in place of the source's own
  * @param importNumber orders the imports of all gateways; 0 for a state from an older file
+ * @param logId the query log whose gateway made the import; 0 for a state from an older file
  * @param error why the source cannot be read now, or null if it can
  */
 public record SourceState(
@@ -31,7 +32,8 @@ public record SourceState(
     List<PartitionCheck> checks,
     @Nullable QueryError error,
     List<SampledStatistics> samples,
-    long importNumber) {
+    long importNumber,
+    long logId) {
 
   /** A stored state may lack {@code samples}. */
   public SourceState {
@@ -45,11 +47,16 @@ public record SourceState(
       @Nullable QueryError error,
       List<SampledStatistics> samples) {
     return new SourceState(
-        ThreadLocalRandom.current().nextLong(), schema, bindings, checks, error, samples, 0);
+        ThreadLocalRandom.current().nextLong(), schema, bindings, checks, error, samples, 0, 0);
   }
 
-  SourceState withImportNumber(long newImportNumber) {
-    return new SourceState(version, schema, bindings, checks, error, samples, newImportNumber);
+  ImportPosition getImportPosition() {
+    return new ImportPosition(logId, importNumber);
+  }
+
+  SourceState withImportPosition(ImportPosition position) {
+    return new SourceState(
+        version, schema, bindings, checks, error, samples, position.number(), position.logId());
   }
 
   /** Returns the state whose schema has the sampled statistics. */
@@ -67,7 +74,14 @@ public record SourceState(
                     .orElse(table))
             .toList();
     return new SourceState(
-        version, schema.withTables(tables), bindings, checks, error, List.of(), importNumber);
+        version,
+        schema.withTables(tables),
+        bindings,
+        checks,
+        error,
+        List.of(),
+        importNumber,
+        logId);
   }
 
   /** See {@link MappedOperators}. */
@@ -81,7 +95,8 @@ public record SourceState(
             checks,
             error,
             samples,
-            importNumber);
+            importNumber,
+            logId);
   }
 
   /** Returns what the source has said about the current definition of the declared table. */

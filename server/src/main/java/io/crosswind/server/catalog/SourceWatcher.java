@@ -50,7 +50,6 @@ final class SourceWatcher implements AutoCloseable {
   private static final double STATISTICS_IMPORTS_PER_SECOND = 1.0 / 30;
   private static final double MAX_STATISTICS_IMPORT_BURST = 4;
   private static final int MIN_REPORTED_FAILURE_COUNT = 4;
-  private static final long IMPORTS_PER_EPOCH = 1 << 24;
   static final double IMPORT_IDLE_SECONDS = 0.01;
 
   private final String source;
@@ -79,7 +78,7 @@ final class SourceWatcher implements AutoCloseable {
   private final TokenBucket statisticsImports = new TokenBucket(MAX_STATISTICS_IMPORT_BURST);
   private long pollNanos = System.nanoTime();
   private boolean hasImported;
-  private volatile long importNumber;
+  private volatile ImportPosition importPosition = ImportPosition.NONE;
 
   /** The database that {@link #schema} was imported from; null for a recovered schema. */
   private volatile @Nullable String schemaAddress;
@@ -148,14 +147,13 @@ final class SourceWatcher implements AutoCloseable {
   /**
    * Recovers {@code earlierStates} again if a node that was down at the start has a later import.
    */
-  void recoverNewerState(long peerImportNumber, Supplier<List<SourceState>> earlierStates) {
-    if (recovery.getCount() == 0 && peerImportNumber > importNumber) {
+  void recoverNewerState(ImportPosition peerPosition, Supplier<List<SourceState>> earlierStates) {
+    if (recovery.getCount() == 0 && peerPosition.isAfter(importPosition, logId.getAsLong())) {
       List<SourceState> states = earlierStates.get();
       synchronized (importLock) {
         states.reversed().forEach(this::recoverState);
         if (schema != null) {
-          // If the clock was wrong when a query log was created, an earlier import can have a
-          // higher number.
+          // The order of two earlier query logs relies on the clock, so the source decides.
           updateSchema(false);
           publishState();
         }
@@ -179,7 +177,7 @@ final class SourceWatcher implements AutoCloseable {
     if (published != null) {
       bindTables(published.schema());
       publishState(
-          published.schema(), published.checks(), published.error(), published.importNumber());
+          published.schema(), published.checks(), published.error(), published.getImportPosition());
     }
   }
 
@@ -196,11 +194,12 @@ final class SourceWatcher implements AutoCloseable {
             ? state.bindings()
             : state.bindings().recordColumns(config.get(), source, state.schema()));
     synchronized (importLock) {
-      if (state.schema() != null && state.importNumber() >= importNumber) {
+      if (state.schema() != null
+          && !importPosition.isAfter(state.getImportPosition(), logId.getAsLong())) {
         hasImported = false;
         digest = null;
         schemaAddress = null;
-        importNumber = state.importNumber();
+        importPosition = state.getImportPosition();
         schema = state.schema();
         checks = state.checks();
         setSamples(state.samples());
@@ -271,10 +270,7 @@ final class SourceWatcher implements AutoCloseable {
 
   private void recordImport(SourceSchema imported) {
     if (!hasImported || !imported.equals(schema)) {
-      // Epochs restart with a new query log, whose ID is higher by about 60 epochs for each second.
-      long firstNumberOfEpoch =
-          Math.max(0, logId.getAsLong()) + gatewayEpoch.getAsLong() * IMPORTS_PER_EPOCH;
-      importNumber = Math.max(importNumber + 1, firstNumberOfEpoch);
+      importPosition = importPosition.createSuccessor(logId.getAsLong(), gatewayEpoch.getAsLong());
     }
     hasImported = true;
     schema = imported;
@@ -325,7 +321,7 @@ final class SourceWatcher implements AutoCloseable {
     samples = newSamples;
     if (published != null) {
       publishState(
-          published.schema(), published.checks(), published.error(), published.importNumber());
+          published.schema(), published.checks(), published.error(), published.getImportPosition());
     }
   }
 
@@ -407,14 +403,14 @@ final class SourceWatcher implements AutoCloseable {
 
   private void publishState() {
     bindTables(schema);
-    publishState(schema, checks, error, importNumber);
+    publishState(schema, checks, error, importPosition);
   }
 
   private synchronized void publishState(
       @Nullable SourceSchema newSchema,
       List<PartitionCheck> newChecks,
       @Nullable QueryError newError,
-      long newImportNumber) {
+      ImportPosition position) {
     boolean isUnchanged =
         published != null
             && published.equals(
@@ -425,11 +421,12 @@ final class SourceWatcher implements AutoCloseable {
                     newChecks,
                     newError,
                     samples,
-                    newImportNumber));
+                    position.number(),
+                    position.logId()));
     if (!isUnchanged && !shutdown.isCancelled()) {
       published =
           SourceState.create(newSchema, bindings, newChecks, newError, samples)
-              .withImportNumber(newImportNumber);
+              .withImportPosition(position);
       publisher.accept(published);
     }
   }

@@ -27,7 +27,10 @@ final class StateStore {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   /** Holds the format version. No release wrote versions 3 to 6. */
-  private static final String FILE_SUFFIX = ".v7.json";
+  private static final String FILE_SUFFIX = ".v8.json";
+
+  /** Version 7 lacks the log's ID. Such a file is deleted once it has a successor. */
+  private static final String VERSION_7_SUFFIX = ".v7.json";
 
   /** Version 2 lacks some components, which read as empty. */
   private static final String VERSION_2_SUFFIX = ".v2.json";
@@ -54,6 +57,7 @@ final class StateStore {
 
   Optional<SourceState> loadState(String source) {
     return readFile(directory.resolve(source + FILE_SUFFIX), SourceState.class)
+        .or(() -> readFile(directory.resolve(source + VERSION_7_SUFFIX), SourceState.class))
         .or(() ->
             readFile(bindingsDirectory.resolve(source + BINDINGS_SUFFIX), TableBindings.class)
                 .or(() ->
@@ -127,6 +131,7 @@ final class StateStore {
         savedBindings.put(source, state.bindings());
       }
       writeFile(directory, source + FILE_SUFFIX, state);
+      Files.deleteIfExists(directory.resolve(source + VERSION_7_SUFFIX));
     } catch (IOException failure) {
       LOGGER.warn("cannot cache the schema of source {}: {}", source, failure.toString());
     }

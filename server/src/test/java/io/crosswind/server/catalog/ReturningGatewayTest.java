@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node n0 becomes the gateway again, with a cached schema that is older than that of n1. */
@@ -79,15 +80,15 @@ class ReturningGatewayTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"n0", "n1"})
+  @CsvSource({"n0, 60000", "n1, 60000", "n0, -60000", "n1, -60000"})
   void keepsTheImportOfANewQueryLogBesideACacheOfTheOldLog(
-      String gatewayNode, @TempDir Path serverDirectory) throws Exception {
+      String gatewayNode, long clockChangeMillis, @TempDir Path serverDirectory) throws Exception {
     try (var server = new TestPostgres(serverDirectory)) {
       server.executeScript("postgres", "CREATE DATABASE a");
       server.executeScript("a", "CREATE TABLE original (id int)");
       awaitTable(startNode(createConfig(server, "a"), "n0", "n0", 1_000), "original");
       stopNodes();
-      logId = LogPosition.createLogId(LOG_CREATION_MILLIS + 60_000);
+      logId = LogPosition.createLogId(LOG_CREATION_MILLIS + clockChangeMillis);
       server.executeScript("a", "CREATE TABLE added (id int)");
       awaitTable(startNode(createConfig(server, "a"), "n1", "n1", 1), "added");
       stopNodes();
