@@ -11,3 +11,5 @@
 **Test.** `ViewRecoveryTest.takeoverAfterAMigrationReadsTheEntryOfTheNewColumns`, which failed without the fix.
 
 **Cost.** After unrelated DDL on its source tables, a query also sees an edit of the entry.
+
+**Second fix.** That cost was a wrong answer: the query read an entry that it was not submitted with. Nothing shows whether DDL changed a column's meaning, so such a query now fails with 40001, after a takeover or a restart. The tests are `takeoverFailsAfterAMigrationAndAnEditOfTheEntry` and `restartAfterDdlNeverReadsAnEditedEntry`.

@@ -34,6 +34,12 @@ record CatalogInputs(
     return CatalogMerger.mergeCatalog(config, states, decidedLocale);
   }
 
+  /** Returns whether {@code pinned} was edited, and one of its sources is another database now. */
+  boolean hasLostSource(PinnedTable pinned) {
+    return !config.tables().contains(pinned.table())
+        && pinned.sourcesHash() != PinnedTable.hashSources(pinned.table(), config);
+  }
+
   /**
    * Returns those of {@code pinnedTables} that {@code config} maps differently or lacks. Throws if
    * the name of one of their sources has changed its meaning too.
@@ -42,7 +48,7 @@ record CatalogInputs(
     List<TableConfig> editedTables = new ArrayList<>();
     for (PinnedTable pinned : pinnedTables) {
       if (!config.tables().contains(pinned.table())) {
-        if (pinned.sourcesHash() != PinnedTable.hashSources(pinned.table(), config)) {
+        if (hasLostSource(pinned)) {
           throw createFailure(pinned.table(), "one of its sources was removed or has another url");
         }
         editedTables.add(pinned.table());
@@ -52,8 +58,8 @@ record CatalogInputs(
   }
 
   /**
-   * Returns {@code base}, which is the catalog of these inputs, with those of {@code pinnedTables}
-   * whose source tables have not been migrated.
+   * Returns {@code base}, which is the catalog of these inputs, with {@code pinnedTables}. Throws
+   * 40001 if the source tables of an edited one have changed too.
    */
   RestoredCatalog restoreCatalog(Catalog base, List<PinnedTable> pinnedTables) {
     List<TableConfig> editedTables = listEditedTables(pinnedTables);
@@ -61,15 +67,12 @@ record CatalogInputs(
         editedTables.isEmpty()
             ? base
             : CatalogMerger.mergeCatalog(config.replaceTables(editedTables), states, decidedLocale);
-    // After DDL, only the current entry describes the source's columns.
-    List<PinnedTable> validTables =
-        pinnedTables.stream()
-            .filter(pinned ->
-                !editedTables.contains(pinned.table())
-                    || pinned.definitionsHash() == hashDefinitions(pinned.table(), restored))
-            .toList();
-    if (validTables.size() < pinnedTables.size()) {
-      return restoreCatalog(base, validTables);
+    // After DDL, the columns may mean something that only the current entry describes.
+    for (PinnedTable pinned : pinnedTables) {
+      if (editedTables.contains(pinned.table())
+          && pinned.definitionsHash() != hashDefinitions(pinned.table(), restored)) {
+        throw createFailure(pinned.table(), "its source tables have changed");
+      }
     }
     for (TableConfig table : editedTables) {
       if (!restored.userTypes().equals(base.userTypes())) {

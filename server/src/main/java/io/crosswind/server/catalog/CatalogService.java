@@ -349,6 +349,11 @@ public final class CatalogService implements AutoCloseable {
     return inputs.restoreCatalog(base, pinnedTables);
   }
 
+  /** Returns whether an edited one of {@code pinnedTables} has a removed or replaced source. */
+  public synchronized boolean hasLostSource(List<PinnedTable> pinnedTables) {
+    return pinnedTables.stream().anyMatch(catalogInputs::hasLostSource);
+  }
+
   public void updateConfig(ClusterConfig newConfig) {
     config = newConfig;
     states.keySet().removeIf(source -> newConfig.findSource(source).isEmpty());

@@ -193,7 +193,7 @@ class ViewRecoveryTest {
   }
 
   @Test
-  void takeoverAfterAMigrationReadsTheEntryOfTheNewColumns() throws Exception {
+  void takeoverFailsAfterAMigrationAndAnEditOfTheEntry() throws Exception {
     String table = "- {name: fees, source: crm, table: charges%s}\n";
     try (TestCluster cluster = TestCluster.startUnshared(3);
         var coordinator = new ApiClient(cluster, 2, "root", "");
@@ -219,8 +219,8 @@ class ViewRecoveryTest {
       cluster.stopBusyNode(2);
       gate.executeScript("SELECT pg_advisory_unlock(42)");
 
-      assertThat(survivor.getPath(survivor.waitForQuery(submission) + "/results").body())
-          .contains("[[\"300\"]]");
+      assertThat(survivor.getPath(survivor.waitForQuery(submission)).body())
+          .contains("40001", "its source tables have changed");
     }
   }
 
@@ -230,12 +230,8 @@ class ViewRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "any DDL counts as a migration that needs the current entry",
-      withExceptions = AssertionError.class)
-  void restartAfterUnrelatedDdlReadsTheTableMappingOfTheSubmission() throws Exception {
-    assertThat(queryDuringEntryEdit("ALTER TABLE charges ADD note text"))
-        .contains("\"cents\": 301");
+  void restartAfterDdlNeverReadsAnEditedEntry() throws Exception {
+    assertThat(queryDuringEntryEdit("ALTER TABLE charges ADD note text")).isEqualTo("40001");
   }
 
   @Test

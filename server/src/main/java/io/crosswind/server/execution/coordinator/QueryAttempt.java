@@ -8,6 +8,7 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.Timeouts;
+import io.crosswind.server.config.PinnedTable;
 import io.crosswind.server.config.ViewConfig;
 import io.crosswind.server.execution.worker.Assignment;
 import io.crosswind.server.query.AnalyzedQuery;
@@ -351,23 +352,18 @@ final class QueryAttempt {
                             .refreshChangedSource(source, request.query().tables()),
                     Thread::startVirtualThread)));
     QueryContext original = request.origin().context();
-    try {
-      return buildRequest(
-          request,
-          original.pinnedTables().isEmpty()
-              ? original.withPinnedTables(services.catalogService().pinTables(request.query()))
-              : original);
-    } catch (QueryException failure) {
-      if (savedReport.attempt() > 1
-          || !failure.getError().sqlState().equals(SqlState.SERIALIZATION_FAILURE)) {
-        throw failure;
-      }
+    List<PinnedTable> pinnedTables =
+        original.pinnedTables().isEmpty()
+            ? services.catalogService().pinTables(request.query())
+            : original.pinnedTables();
+    if (savedReport.attempt() == 1 && services.catalogService().hasLostSource(pinnedTables)) {
       // An edited entry's source is gone. The current entries fit only the current views.
       List<String> configuredViews =
           services.config().get().views().stream().map(ViewConfig::name).toList();
       return buildRequest(
           request, original.withPinnedTables(List.of()).withoutViews(configuredViews));
     }
+    return buildRequest(request, original.withPinnedTables(pinnedTables));
   }
 
   private QueryRequest buildRequest(QueryRequest request, QueryContext newContext) {
