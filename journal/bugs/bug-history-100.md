@@ -16,3 +16,5 @@
 `restartedCursorReturnsWholeRowsOfTheTableMappingOfTheSubmission`, `restartReturnsBinaryWholeRowsOfTheTableMappingOfTheSubmission` and `restartedWriteStoresWholeRowsOfTheTableMappingOfTheSubmission` are expected to fail.
 
 **Cost.** The column is described with the OID that its type had at the submission.
+
+**Arrays of OIDs.** Reproduced with a restored view: `pg_typeof(r) = ANY ('{rate}'::regtype[])` was false, `regtype[]` and `regclass[]` constants printed an OID, and `'rate'::regclass` printed `public.rate`. `SchemaOverlay` now refuses with 0A000 every such constant that it cannot rewrite. The test is `ViewRowTypeTest.refusesAnOidConstantThatNoStageCanResolveToTheRestoredView`.

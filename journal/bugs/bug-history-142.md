@@ -15,3 +15,5 @@
 **Test.** `ViewRowTypeTest.keepsAViewThatIsUsedOnlyAsAType`, `takeoverKeepsTheRowTypesOfTheSubmission`, `pinnedRowTypeNeedsNoGrantAndGivesNone` and `transactionReadsAViewThatUsesTheRowTypeOfItsUncommittedView`. `keepsTheRowTypeOfAConstant` is expected to fail.
 
 **Cost.** The log stores the definitions of these views with the query. From the code, the error for a constant now also occurs at a takeover or restart after a replacement that kept the columns.
+
+**Checked.** A `regtype` or `regclass` constant alone still does not pin its view. After a replacement it gave the same text, and after a drop it failed with 42704 or 42P01. No wrong answer was seen.

@@ -1,7 +1,10 @@
 package io.crosswind.server.local;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
@@ -581,24 +584,35 @@ final class SchemaOverlay {
         : new CommandResult.Field(field.name(), typeOid.intValue(), field.typeLength(), -1);
   }
 
-  /** Constants are printed on another connection, where a created relation has no name. */
+  /**
+   * Constants are printed on another connection, where a created relation has no name. Throws 0A000
+   * unless {@code node} can be given a form that has the same meaning in each stage.
+   */
   private Scalar replaceRelationOid(Scalar node) {
-    if (node instanceof Constant(String text, var type)
-        && text != null
-        && type.name().equals("regclass")
-        && text.matches("\\d+")) {
-      TableName name = schema.relationNames().get(Long.parseLong(text));
-      return name == null ? node : new Constant(SqlText.quoteTableName(name), type);
+    if (!(node instanceof Constant(String text, var type))
+        || text == null
+        || !type.name().matches("reg(class|type)(\\[])?")) {
+      return node;
     }
-    if (node instanceof Constant(String text, var type)
-        && text != null
-        && type.name().equals("regtype")
-        && text.matches("\\d+")) {
-      // A restored row type has another OID in each stage.
-      ValueType rowType = stageTypesByOid.get(Long.parseLong(text));
-      return rowType == null
-          ? node
-          : new Scalar.Call(TYPEOF_ROUTINE, List.of(new Constant(null, rowType)), type);
+    for (String element : Splitter.on(CharMatcher.anyOf("{,}")).split(text)) {
+      Long oid = Longs.tryParse(element);
+      TableName name = schema.relationNames().get(oid);
+      ValueType rowType = stageTypesByOid.get(oid);
+      // In a stage, the row type of a restored relation hides that relation's name.
+      if (name != null
+          && type.name().equals("regclass")
+          && !stageRowTypes.containsKey(new TableName(TEMPORARY_SCHEMA, name.name()))) {
+        return new Constant(SqlText.quoteTableName(name), type);
+      }
+      if (rowType != null && type.name().equals("regtype")) {
+        return new Scalar.Call(TYPEOF_ROUTINE, List.of(new Constant(null, rowType)), type);
+      }
+      if (name != null || rowType != null || replacementTypeOids.containsKey(oid)) {
+        throw new QueryException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "this constant of type %s cannot name a temporary table, an uncommitted view, or a table or view that was redefined during the query; compare names as text instead"
+                .formatted(type.name()));
+      }
     }
     return node;
   }

@@ -85,6 +85,22 @@ class ViewRowTypeTest {
         .isEqualTo("[(1)|{(1)}]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(pg_typeof(a[1]) = ANY ('{rate}'::regtype[]))",
+        "'{rate}'::regtype[]",
+        "'{rate}'::regclass[]",
+        "'rate'::regclass"
+      })
+  void refusesAnOidConstantThatNoStageCanResolveToTheRestoredView(String expression)
+      throws Exception {
+    String sql = WHOLE_ROW_SQL.replace("a[:1]", expression + "::text");
+
+    assertThat(queryDuringChange("SELECT 1", sql)).containsAnyOf("|true", "rate");
+    assertThat(queryDuringChange(APPEND_SQL, sql)).isEqualTo("0A000");
+  }
+
   @Test
   void cursorReturnsWholeRowsOfTheSubmission() throws Exception {
     assertThat(
