@@ -121,7 +121,7 @@ final class GossipMembership implements Membership {
     long nowNanos = System.nanoTime();
     long downNanos = peer.isUp() ? nowNanos : peer.sinceNanos();
     return nowNanos - downNanos
-        < OutageGrace.computeGrace(
+        < FailoverDelay.computeDelay(
                 Duration.ofNanos(downNanos - workStartNanos), exchange.hasPeerClosed(node))
             .toNanos();
   }

@@ -26,7 +26,7 @@ final class Link {
   private static final long SILENCE_MARGIN_MILLIS = 80;
 
   private static final int BYPASS_TICK_COUNT = 4;
-  private static final int UNHEARD_TICK_COUNT = 10;
+  private static final int HEARTBEAT_TIMEOUT_TICK_COUNT = 10;
   private static final int RECONNECT_TICK_COUNT = 24;
   private static final int MIN_ACKED_BYTE_COUNT = 4 << 10;
   private static final int MAX_COPIED_BYTE_COUNT = 48 << 10;
@@ -126,8 +126,8 @@ final class Link {
    */
   boolean isHeard() {
     return hasLane(Lane.CONTROL)
-        && silentTickCount < UNHEARD_TICK_COUNT
-        && unansweredTickCount <= UNHEARD_TICK_COUNT;
+        && silentTickCount < HEARTBEAT_TIMEOUT_TICK_COUNT
+        && unansweredTickCount <= HEARTBEAT_TIMEOUT_TICK_COUNT;
   }
 
   /** Returns whether a heartbeat is overdue, so that messages should take a relay if one works. */

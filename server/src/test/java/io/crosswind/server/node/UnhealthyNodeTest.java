@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes whose disk, private PostgreSQL or log fails without ending the process. */
-class SickNodeTest {
+class UnhealthyNodeTest {
   private static TestCluster cluster;
 
   @BeforeAll
@@ -35,7 +35,7 @@ class SickNodeTest {
   /** Opening a FIFO for writing blocks in the kernel until it has a reader. */
   @Test
   void nodeWhoseDiskHangsGivesUpItsSourceAndReturns() throws Exception {
-    try (var sick = new ApiClient(cluster, 1, "root", "")) {
+    try (var unhealthy = new ApiClient(cluster, 1, "root", "")) {
       Path probe = cluster.getDataDirectory(1).resolve("write-probe");
       Path fifo = cluster.getDirectory().resolve("fifo");
       TestCluster.runProcess(new ProcessBuilder("mkfifo", fifo.toString()), "");
@@ -45,7 +45,7 @@ class SickNodeTest {
           StandardCopyOption.ATOMIC_MOVE);
 
       TestPostgres.waitUntil(
-          () -> sick.getPath("/v1/health").body().contains("disk does not answer"));
+          () -> unhealthy.getPath("/v1/health").body().contains("disk does not answer"));
       cluster.waitUntilReady(0);
       assertThat(queryGateway(0)).isNotEqualTo("n1");
 

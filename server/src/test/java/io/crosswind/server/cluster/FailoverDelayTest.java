@@ -6,7 +6,7 @@ import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class OutageGraceTest {
+class FailoverDelayTest {
   @ParameterizedTest
   @CsvSource({
     "4400, false, 0",
@@ -16,7 +16,7 @@ class OutageGraceTest {
     "600000, true, 500"
   })
   void waitsNoLongerThanTheWorkAtStake(long workMillis, boolean hasClosed, long expectedMillis) {
-    assertThat(OutageGrace.computeGrace(Duration.ofMillis(workMillis), hasClosed))
+    assertThat(FailoverDelay.computeDelay(Duration.ofMillis(workMillis), hasClosed))
         .hasMillis(expectedMillis);
   }
 }
