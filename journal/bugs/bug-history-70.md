@@ -13,3 +13,5 @@
 **Cost.** After unrelated DDL on its source tables, a query also sees an edit of the entry.
 
 **Second fix.** That cost was a wrong answer: the query read an entry that it was not submitted with. Nothing shows whether DDL changed a column's meaning, so such a query now fails with 40001, after a takeover or a restart. The tests are `takeoverFailsAfterAMigrationAndAnEditOfTheEntry` and `restartAfterDdlNeverReadsAnEditedEntry`.
+
+**Sibling.** The new error appeared once, under load, in a takeover without DDL. Concurrent restorations shared one refresh of the source, which had checked only the first caller's entry. The others' entries then counted as migrated, and had silently been replaced by the current ones. Such a refresh is no longer shared, and may take 10 s instead of 2. `CatalogServiceTest.restoresDifferentEditedEntriesOfOneSourceConcurrently` failed without that.

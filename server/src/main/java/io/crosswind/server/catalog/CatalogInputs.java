@@ -71,7 +71,7 @@ record CatalogInputs(
     for (PinnedTable pinned : pinnedTables) {
       if (editedTables.contains(pinned.table())
           && pinned.definitionsHash() != hashDefinitions(pinned.table(), restored)) {
-        throw createFailure(pinned.table(), "its source tables have changed");
+        throw createFailure(pinned.table(), "its source tables have changed or cannot be checked");
       }
     }
     for (TableConfig table : editedTables) {

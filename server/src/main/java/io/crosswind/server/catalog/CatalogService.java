@@ -60,6 +60,7 @@ public final class CatalogService implements AutoCloseable {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration ENUM_REFRESH_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration RESTORE_REFRESH_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_RECENT_CONFIG_COUNT = 1_000;
   private static final Duration IDLE_TICK = Duration.ofSeconds(1);
 
@@ -340,7 +341,8 @@ public final class CatalogService implements AutoCloseable {
             editedTables.stream()
                 .flatMap(table -> table.partitions().stream())
                 .map(TableConfig.Partition::source)
-                .collect(Collectors.toSet()))
+                .collect(Collectors.toSet()),
+            RESTORE_REFRESH_TIMEOUT)
         .join();
     synchronized (this) {
       inputs = catalogInputs;
@@ -637,7 +639,10 @@ public final class CatalogService implements AutoCloseable {
     long requestNanos = System.nanoTime();
     FetchLock lock = fetchLocks.computeIfAbsent(source, _ -> new FetchLock(requestNanos));
     synchronized (lock) {
-      if (lock.refreshNanos - requestNanos > 0) {
+      // Another caller's refresh did not check the declarations of an earlier configuration.
+      if (lock.refreshNanos - requestNanos > 0
+          && (declaringConfig.equals(config)
+              || createRequest(source, isRefresh, declaringConfig).declarations().isEmpty())) {
         return;
       }
       try {

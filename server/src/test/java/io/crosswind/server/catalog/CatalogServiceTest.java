@@ -28,11 +28,13 @@ import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.cluster.Membership;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.PinnedTable;
+import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.exchange.TcpExchange;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.postgres.TestPostgres;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.RestoredCatalog;
 import io.crosswind.server.source.FakeMembership;
 import io.crosswind.server.source.ServerSession;
 import io.crosswind.server.source.SourceDriver;
@@ -179,6 +181,31 @@ class CatalogServiceTest {
     service.updateConfig(createConfig("b", "tables: [{name: orders, source: b}]\n"));
 
     assertThat(service.restoreCatalog(pinnedTables).restoredTables()).containsExactly(ORDERS);
+  }
+
+  @Test
+  void restoresDifferentEditedEntriesOfOneSourceConcurrently() throws IOException {
+    String entry = "tables: [{name: orders, source: a, columns: {total: id * %d}}]\n";
+    CatalogService service = startNodes(createConfig("b", entry.formatted(0)));
+    waitUntil(() -> service.getCatalog().tables().containsKey(ORDERS));
+    long definitionsHash = PinnedTable.hashDefinitions(service.getCatalog().tables().get(ORDERS));
+    List<PinnedTable> pinnedTables = new ArrayList<>();
+    for (int factor = 1; factor <= 8; factor++) {
+      ClusterConfig earlierConfig = createConfig("b", entry.formatted(factor));
+      TableConfig table = earlierConfig.tables().getFirst();
+      pinnedTables.add(
+          new PinnedTable(table, PinnedTable.hashSources(table, earlierConfig), definitionsHash));
+    }
+
+    List<CompletableFuture<RestoredCatalog>> restorations =
+        pinnedTables.stream()
+            .map(pinned ->
+                CompletableFuture.supplyAsync(
+                    () -> service.restoreCatalog(List.of(pinned)), Thread::startVirtualThread))
+            .toList();
+
+    assertThat(restorations)
+        .allSatisfy(each -> assertThat(each.join().restoredTables()).containsExactly(ORDERS));
   }
 
   @Test
