@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +32,7 @@ final class ClientConnection {
       QueryDispatcher dispatcher,
       AccessControl accessControl,
       CancelRegistry cancelRegistry,
+      Supplier<Optional<String>> drainReason,
       Semaphore sessionSlots,
       CancellationToken shutdown,
       @Nullable SSLContext tlsContext) {}
@@ -52,7 +54,7 @@ final class ClientConnection {
         socket.setTimeout(LOGIN_TIMEOUT);
         Optional<StartupHandler.Login> login =
             new StartupHandler(socket, writer, services.accessControl(), services.tlsContext())
-                .acceptClient(services.cancelRegistry()::routeRequest);
+                .acceptClient(services.cancelRegistry()::routeRequest, services.drainReason());
         if (login.isPresent()) {
           runSession(login.get());
         }

@@ -52,6 +52,7 @@ public final class PgWireServer implements AutoCloseable {
             dispatcher,
             accessControl,
             new CancelRegistry(exchange, membership),
+            membership::findDrainReason,
             new Semaphore(MAX_SESSION_COUNT),
             new CancellationToken(),
             tlsContext);

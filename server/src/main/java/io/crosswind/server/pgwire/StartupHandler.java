@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
@@ -59,8 +60,13 @@ final class StartupHandler {
     this.tlsContext = tlsContext;
   }
 
-  /** Returns empty if the connection only carried a cancel request. */
-  Optional<Login> acceptClient(Consumer<CancelRequest> cancelHandler) throws IOException {
+  /**
+   * Returns empty if the connection only carried a cancel request. A draining node refuses the
+   * login before authentication, because only then does libpq try its next host.
+   */
+  Optional<Login> acceptClient(
+      Consumer<CancelRequest> cancelHandler, Supplier<Optional<String>> drainReason)
+      throws IOException {
     if (tlsContext != null) {
       socket.acceptDirectTls(tlsContext);
     }
@@ -73,7 +79,13 @@ final class StartupHandler {
         return Optional.empty();
       }
       if ((code != SSL_REQUEST_CODE && code != GSS_REQUEST_CODE) || !negotiatedCodes.add(code)) {
-        return Optional.of(logIn(readParameters(code, message)));
+        Map<String, String> parameters = readParameters(code, message);
+        drainReason
+            .get()
+            .ifPresent(reason -> {
+              throw new QueryException(SqlState.CANNOT_CONNECT_NOW, reason);
+            });
+        return Optional.of(logIn(parameters));
       }
       if (code == SSL_REQUEST_CODE && tlsContext != null && !socket.isEncrypted()) {
         socket.createOutput().write('S');
