@@ -36,8 +36,9 @@ public interface QueryLog {
 
   /**
    * Blocks. Gives this node's attempt at a stored query to another node, which takes it over.
-   * Returns false if no other node is available or the attempt no longer owns the query. May be
-   * called while the save is still in flight.
+   * Unless this node is draining, the reason is that its disk has no room. Returns false if no
+   * other node is available, three disks have been tried, or the attempt no longer owns the query.
+   * May be called while the save is still in flight.
    */
   boolean handOverQuery(QueryReport report);
 

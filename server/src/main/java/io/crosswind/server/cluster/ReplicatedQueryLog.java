@@ -21,14 +21,11 @@ import io.micrometer.core.instrument.Timer;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -66,6 +63,7 @@ final class ReplicatedQueryLog implements QueryLog {
   private final Exchange exchange;
   private final GossipMembership membership;
   private final ClusterState localState;
+  private final HandoverHistory handoverHistory;
   private final CommandBatcher batcher =
       new CommandBatcher(batch -> commitCommand(batch, CALL_TIMEOUT, this::createElectionWait));
   private final Timer saveTimer = Metrics.timer("crosswind.query_log.save");
@@ -93,6 +91,7 @@ final class ReplicatedQueryLog implements QueryLog {
     this.exchange = exchange;
     this.membership = membership;
     this.localState = localState;
+    handoverHistory = new HandoverHistory(exchange);
     exchange.registerCallHandler(
         TakeoverScheduler.Takeover.class, (_, takeover) -> acceptTakeover(takeover));
   }
@@ -143,28 +142,18 @@ final class ReplicatedQueryLog implements QueryLog {
         membership.listAvailableNodes().stream()
             .filter(node -> !node.id().equals(membership.getLocalNode()))
             .toList();
+    List<NodeConfig> successors =
+        membership.findDrainReason().isPresent()
+            ? otherNodes
+            : handoverHistory.listUntriedNodes(report.id(), otherNodes);
     boolean isAccepted =
-        !otherNodes.isEmpty()
-            && commitUntilClosed(
-                    TakeoverScheduler.createClaim(report, selectSuccessors(otherNodes), membership))
+        !successors.isEmpty()
+            && commitUntilClosed(TakeoverScheduler.createClaim(report, successors, membership))
                 .isAccepted();
     if (isAccepted) {
       unfinishedSaves.remove(report.id());
     }
     return isAccepted;
-  }
-
-  /** A node that stays available could get the query back, so such nodes pass it around a ring. */
-  private List<NodeConfig> selectSuccessors(List<NodeConfig> otherNodes) {
-    if (membership.findDrainReason().isPresent()) {
-      return otherNodes;
-    }
-    NavigableSet<NodeConfig> ring =
-        new TreeSet<>(Comparator.comparing(NodeConfig::region).thenComparing(NodeConfig::id));
-    ring.addAll(otherNodes);
-    return List.of(
-        Objects.requireNonNullElse(
-            ring.higher(membership.getConfig().getNode(membership.getLocalNode())), ring.first()));
   }
 
   @Override

@@ -299,6 +299,7 @@ class ClusterTest {
       assertThat(cluster.listTakeovers())
           .extracting(query -> query.report().node())
           .containsExactly("n1", "n2");
+      assertThat(cluster.getLog("n2").handOverQuery(report)).isFalse();
     }
   }
 

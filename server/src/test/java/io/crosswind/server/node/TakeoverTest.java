@@ -19,6 +19,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TakeoverTest {
+  private static final String GATE_FUNCTION =
+      """
+      CREATE FUNCTION wait_for_gate() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
+        WHILE NOT pg_try_advisory_xact_lock_shared(42) LOOP PERFORM pg_sleep(0.05); END LOOP;
+        RETURN true;
+      END $$;
+      """;
 
   private interface CoordinatorFault {
     void injectFault(TestCluster cluster) throws IOException;
@@ -31,19 +38,45 @@ class TakeoverTest {
 
   @Test
   void coordinatorWhoseWritesFailHandsOverItsRunningStage() throws Exception {
-    assertAdoptionAfter(cluster -> {
-      // Opening a link to itself fails for every user, while the disk shows free space.
-      Path probe = cluster.getDataDirectory(2).resolve("write-probe");
-      Path link = Files.createSymbolicLink(cluster.getDirectory().resolve("link"), probe);
-      Files.move(link, probe, StandardCopyOption.ATOMIC_MOVE);
-    });
+    assertAdoptionAfter(cluster -> breakWriteProbe(cluster, 2));
+  }
+
+  @Test
+  void earlierAttemptsDoNotCountAsFullDisks() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(3);
+        var client = new ApiClient(cluster, 0, "root", "");
+        PostgresConnection gate = cluster.getSource().openConnection("sales")) {
+      gate.executeScript(GATE_FUNCTION);
+      gate.executeScript(
+          "CREATE VIEW gated_ids AS SELECT id FROM orders WHERE (SELECT wait_for_gate()); SELECT pg_advisory_lock(42)");
+      ApiClient.Response submission = client.postSql("TABLE sales.gated_ids");
+      String path = submission.headers().firstValue("Location").orElseThrow();
+      int ownerIndex = 0;
+      for (int attempt : List.of(2, 3)) {
+        Path probe = breakWriteProbe(cluster, ownerIndex);
+        TestPostgres.waitUntil(
+            () -> client.getPath(path).parseJson().path("attempt").asInt() == attempt);
+        Files.delete(probe);
+        cluster.waitUntilReady(ownerIndex);
+        ownerIndex =
+            Integer.parseInt(client.getPath(path).parseJson().path("node").asText().substring(1));
+      }
+      breakResultDirectory(cluster, ownerIndex);
+
+      gate.executeScript("SELECT pg_advisory_unlock(42)");
+
+      JsonNode report = client.getPath(client.waitForQuery(submission)).parseJson();
+      assertThat(report.path("state").asText()).as(report.toString()).isEqualTo("succeeded");
+      assertThat(report.path("attempt").asInt()).isEqualTo(4);
+      assertThat(report.path("row_count").asInt()).isEqualTo(40_000);
+    }
   }
 
   @Test
   void coordinatorThatCannotCreateTheResultFileHandsTheQueryOver() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(3);
         var coordinator = new ApiClient(cluster, 2, "root", "")) {
-      breakResultDirectory(cluster);
+      breakResultDirectory(cluster, 2);
 
       String path = coordinator.waitForQuery(coordinator.postSql("SELECT count(*) FROM orders"));
 
@@ -59,7 +92,7 @@ class TakeoverTest {
   void takeoverBuildsTheRequestThatTheSubmissionBuilt() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(3);
         var coordinator = new ApiClient(cluster, 2, "root", "")) {
-      breakResultDirectory(cluster);
+      breakResultDirectory(cluster, 2);
       Map<String, String> expectedTextByBody =
           Map.of(
               """
@@ -88,7 +121,7 @@ class TakeoverTest {
   void takeoverKeepsPlannerOptionsAndIsReportedAsASwitch() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(3);
         var coordinator = new ApiClient(cluster, 2, "root", "")) {
-      breakResultDirectory(cluster);
+      breakResultDirectory(cluster, 2);
       String body =
           """
           {"sql": "SELECT id FROM customers WHERE id < 5", "settings": {"crosswind.disabled_rewrites": "all"}}
@@ -151,7 +184,7 @@ class TakeoverTest {
   void cancellationDuringAHandoverIsCommitted() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(3);
         var coordinator = new ApiClient(cluster, 2, "root", "")) {
-      breakResultDirectory(cluster);
+      breakResultDirectory(cluster, 2);
       Supplier<String> cancellation =
           () ->
               coordinator
@@ -179,7 +212,7 @@ class TakeoverTest {
 
   /** The nodes that take over from node 2 have {@code slow_rows} at a source that is down. */
   private static void blockTakeoverPlanning(TestCluster cluster) throws IOException {
-    breakResultDirectory(cluster);
+    breakResultDirectory(cluster, 2);
     cluster.waitForGateways();
     for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
       configureSlowTable(cluster, nodeIndex, nodeIndex == 2 ? "sales" : "down");
@@ -199,9 +232,16 @@ class TakeoverTest {
     cluster.updateConfig(nodeIndex, text -> text.replace("tables:\n", lines));
   }
 
-  /** Makes node 2 hand over every HTTP query. */
-  private static void breakResultDirectory(TestCluster cluster) throws IOException {
-    Path resultDirectory = cluster.getDataDirectory(2).resolve("results");
+  /** Opening a link to itself fails for every user, while the disk shows free space. */
+  private static Path breakWriteProbe(TestCluster cluster, int nodeIndex) throws IOException {
+    Path probe = cluster.getDataDirectory(nodeIndex).resolve("write-probe");
+    Path link = Files.createSymbolicLink(cluster.getDirectory().resolve("link"), probe);
+    return Files.move(link, probe, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Makes the node hand over every HTTP query. */
+  private static void breakResultDirectory(TestCluster cluster, int nodeIndex) throws IOException {
+    Path resultDirectory = cluster.getDataDirectory(nodeIndex).resolve("results");
     Files.delete(resultDirectory);
     Files.createFile(resultDirectory);
   }
@@ -212,12 +252,9 @@ class TakeoverTest {
         var coordinator = new ApiClient(cluster, 2, "root", "");
         var survivor = new ApiClient(cluster, 0, "root", "");
         PostgresConnection gate = cluster.getSource().openConnection("sales")) {
+      gate.executeScript(GATE_FUNCTION);
       gate.executeScript(
           """
-          CREATE FUNCTION wait_for_gate() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
-            WHILE NOT pg_try_advisory_xact_lock_shared(42) LOOP PERFORM pg_sleep(0.05); END LOOP;
-            RETURN true;
-          END $$;
           CREATE VIEW gated_orders AS SELECT count(*) AS order_count FROM orders WHERE (SELECT wait_for_gate());
           SELECT pg_advisory_lock(42)
           """);

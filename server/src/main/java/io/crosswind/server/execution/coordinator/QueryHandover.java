@@ -8,9 +8,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Moves a stored query to another node if this one cannot finish it. */
 final class QueryHandover {
-  /** A result that does not fit on this many working disks is too large for the cluster. */
-  private static final int MAX_ATTEMPT_WITH_WORKING_DISK = 3;
-
   /** Connection, resource, operator-intervention, I/O and internal errors. */
   private static final Set<String> NODE_ERROR_CLASSES = Set.of("08", "53", "57", "58", "XX");
 
@@ -47,12 +44,8 @@ final class QueryHandover {
         error.sqlState().equals(SqlState.DISK_FULL)
             || (services.membership().findDrainReason().isPresent()
                 && NODE_ERROR_CLASSES.contains(error.sqlState().substring(0, 2)));
-    int maxAttempt =
-        services.membership().hasDiskProblem()
-            ? QueryTakeover.MAX_ATTEMPT
-            : MAX_ATTEMPT_WITH_WORKING_DISK;
     return isCausedByNode
-        && report.attempt() < maxAttempt
+        && report.attempt() < QueryTakeover.MAX_ATTEMPT
         && services.queryLog().handOverQuery(report);
   }
 }

@@ -141,8 +141,8 @@ final class StageRun {
 
   /** Marks the stage as failed, also if it has finished and its output cannot be read. */
   void fail(Throwable failure) {
-    QueryError cause = QueryError.fromThrowable(failure);
-
+    QueryError cause =
+        DiskFailures.classifyError(QueryError.fromThrowable(failure), services.membership());
     if (cause.sqlState().equals(SqlState.INTERNAL_ERROR)) {
       LOGGER.error("stage {} of query {} failed", number, context.queryId(), failure);
     }
