@@ -103,12 +103,23 @@ public final class SourceChecker {
           server,
           reader -> {
             SourceState state = inspections.importState(reader, server.name());
+            SchemaReader.ServerCapacity capacity = reader.readCapacity();
+            List<String> errors = new ArrayList<>(reader.listErrors());
+            if (capacity.isInRecovery()
+                || config.findSource(server.source()).orElseThrow().servers().size() > 1) {
+              reader
+                  .findLagMeasurementError()
+                  .ifPresent(error ->
+                      errors.add(
+                          "its log position cannot be read, so no replica or standby of the source is: "
+                              + error));
+            }
             return new Inspection(
                 state,
-                reader.listErrors(),
+                errors,
                 reader.listWarnings(),
                 scanUnprovenPartitions(reader, state),
-                reader.readCapacity());
+                capacity);
           });
     } catch (QueryException failure) {
       return new Inspection(

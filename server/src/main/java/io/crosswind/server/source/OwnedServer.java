@@ -80,6 +80,7 @@ final class OwnedServer implements AutoCloseable {
   private final AtomicReference<CompletableFuture<ServerSession>> nextAttempt =
       new AtomicReference<>(new CompletableFuture<>());
 
+  private final AtomicReference<String> logPositionFailureCause = new AtomicReference<>("");
   private final AtomicInteger leaseCount = new AtomicInteger();
   private final AtomicBoolean hasNewLease = new AtomicBoolean();
   private final Sleeper supervisorSleeper = new Sleeper();
@@ -255,6 +256,18 @@ final class OwnedServer implements AutoCloseable {
     return config.isReplica() || findSession().filter(ServerSession::isInRecovery).isPresent()
         ? lagTracker.lag.getLagSeconds()
         : 0;
+  }
+
+  /** Warns once for each cause. The loss of the session has its own warning. */
+  void reportLogPositionFailure(QueryException failure) {
+    String cause = failure.getError().message();
+    if (findSession().filter(ServerSession::isResponsive).isPresent()
+        && !cause.equals(logPositionFailureCause.getAndSet(cause))) {
+      LOGGER.warn(
+          "cannot read the log position of server {}, which a replica's lag needs: {}",
+          config.name(),
+          cause);
+    }
   }
 
   boolean isLagging() {
@@ -516,7 +529,7 @@ final class OwnedServer implements AutoCloseable {
           findSession().filter(ServerSession::isInRecovery).ifPresent(lagTracker::measureOwnLag);
         }
       } catch (QueryException failure) {
-        LOGGER.debug("cannot measure the lag of replica {}", config.name(), failure);
+        reportLogPositionFailure(failure);
       }
       double sessionSeconds = (double) (System.nanoTime() - sessionStartNanos) / 1e9;
       double intervalSeconds =

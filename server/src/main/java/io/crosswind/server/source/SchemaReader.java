@@ -4,6 +4,7 @@ import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import java.util.List;
+import java.util.Optional;
 
 /** Reads what the catalog needs to know about one server. Each method costs one round trip. */
 public interface SchemaReader {
@@ -11,7 +12,11 @@ public interface SchemaReader {
   record SchemaDigest(String definitions, String statistics) {}
 
   /** What decides a server's connection budget. {@code maxConnections} is the server's own. */
-  record ServerCapacity(ServerInstance instance, int maxConnections, boolean canShareSnapshots) {}
+  record ServerCapacity(
+      ServerInstance instance,
+      int maxConnections,
+      boolean canShareSnapshots,
+      boolean isInRecovery) {}
 
   /** {@code trustsStatistics} takes the catalog's table sizes as they are. */
   SchemaDigest readDigest(boolean trustsStatistics);
@@ -39,4 +44,7 @@ public interface SchemaReader {
   List<String> listWarnings();
 
   ServerCapacity readCapacity();
+
+  /** Runs the statements that measure a replica's lag, and returns their error if they fail. */
+  Optional<String> findLagMeasurementError();
 }

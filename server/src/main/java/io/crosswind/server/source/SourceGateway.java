@@ -352,7 +352,12 @@ public final class SourceGateway implements AutoCloseable {
             .orElseThrow(() ->
                 new QueryException(
                     SourceErrors.createUnreachableError("the primary is unreachable")));
-    return new LagTracker.PrimaryPosition(session.readLogPosition(), lagSeconds);
+    try {
+      return new LagTracker.PrimaryPosition(session.readLogPosition(), lagSeconds);
+    } catch (QueryException failure) {
+      server.reportLogPositionFailure(failure);
+      throw failure;
+    }
   }
 
   private static <T> T nameSourceInErrors(OwnedServer server, Supplier<T> action) {

@@ -55,7 +55,7 @@ class TakeoverTest {
       for (int attempt : List.of(2, 3)) {
         Path probe = breakWriteProbe(cluster, ownerIndex);
         TestPostgres.waitUntil(
-            () -> client.getPath(path).parseJson().path("attempt").asInt() == attempt);
+            () -> client.getPath(path).body().contains("\"attempt\":" + attempt));
         Files.delete(probe);
         cluster.waitUntilReady(ownerIndex);
         ownerIndex =

@@ -31,8 +31,12 @@ final class ControlConnection {
   private long transactionCount;
   private boolean isInTransaction;
 
+  /** {@code isFallible} is whether an error of the commands leaves the session open. */
   private record Request(
-      List<Command> commands, long sendNanos, CompletableFuture<List<CommandResult>> results) {}
+      List<Command> commands,
+      long sendNanos,
+      CompletableFuture<List<CommandResult>> results,
+      boolean isFallible) {}
 
   /** Any failure cancels {@code sessionToken}, and its cancellation closes this connection. */
   ControlConnection(PostgresConnection connection, CancellationToken sessionToken) {
@@ -40,7 +44,7 @@ final class ControlConnection {
     this.sessionToken = sessionToken;
     sessionToken.onCancel(() -> {
       connection.close();
-      requests.add(new Request(List.of(), 0, new CompletableFuture<>()));
+      requests.add(new Request(List.of(), 0, new CompletableFuture<>(), false));
     });
     Thread.startVirtualThread(this::receiveResults);
   }
@@ -69,6 +73,26 @@ final class ControlConnection {
     pipeline.add(Command.of("RELEASE request").withCaching());
     return sendCommands(pipeline.toArray(Command[]::new))
         .thenApply(results -> results.get(resultIndex));
+  }
+
+  /** Like {@link #submitCommand}, but an error of {@code command} fails only its own result. */
+  synchronized CompletableFuture<CommandResult> submitFallibleCommand(Command command) {
+    if (!isInTransaction) {
+      transactionCount++;
+      return sendRequest(List.of(command), /* isFallible= */ true).thenApply(List::getLast);
+    }
+    // An error skips the rest of its pipeline, so the rollback needs one of its own.
+    var _ =
+        sendCommands(
+            Command.of("SAVEPOINT request").withCaching(),
+            Command.of("SELECT pg_stat_clear_snapshot()").withCaching());
+    CompletableFuture<List<CommandResult>> results =
+        sendRequest(List.of(command), /* isFallible= */ true);
+    var _ =
+        sendCommands(
+            Command.of("ROLLBACK TO request").withCaching(),
+            Command.of("RELEASE request").withCaching());
+    return results.thenApply(List::getLast);
   }
 
   /** Runs {@code command} in the open transaction, and begins one if there is none. */
@@ -118,8 +142,13 @@ final class ControlConnection {
   }
 
   private CompletableFuture<List<CommandResult>> sendCommands(Command... commands) {
+    return sendRequest(List.of(commands), /* isFallible= */ false);
+  }
+
+  private CompletableFuture<List<CommandResult>> sendRequest(
+      List<Command> commands, boolean isFallible) {
     lastSendNanos = System.nanoTime();
-    var request = new Request(List.of(commands), lastSendNanos, new CompletableFuture<>());
+    var request = new Request(commands, lastSendNanos, new CompletableFuture<>(), isFallible);
     try {
       sessionToken.throwIfCancelled();
       if (requests.size() >= MAX_PENDING_COUNT) {
@@ -143,7 +172,12 @@ final class ControlConnection {
         request.results().complete(connection.receivePipeline(request.commands()));
         lastAnswerNanos = System.nanoTime();
       } catch (RuntimeException failure) {
-        failRequest(request, failure);
+        if (request.isFallible() && connection.isOpen()) {
+          lastAnswerNanos = System.nanoTime();
+          request.results().completeExceptionally(failure);
+        } else {
+          failRequest(request, failure);
+        }
       }
       currentRequest = null;
     }

@@ -25,7 +25,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Runs the {@link SchemaQueries} on one connection. */
 record PostgresSchemaReader(
@@ -154,7 +156,24 @@ record PostgresSchemaReader(
     return new ServerCapacity(
         state.instance(),
         Math.toIntExact(results.getLast().getFirstRow().getLong(0)),
-        state.canShareSnapshots());
+        state.canShareSnapshots(),
+        state.isInRecovery());
+  }
+
+  @Override
+  public Optional<String> findLagMeasurementError() {
+    Function<Command, CommandResult> executor = command -> executeCommands(command).getFirst();
+    try {
+      if (LogQueries.readLogPosition(executor).isInRecovery() && !server.isReplica()) {
+        var _ = LogQueries.readRecoveryProgress(executor);
+      }
+      return Optional.empty();
+    } catch (QueryException failure) {
+      if (!connection.isOpen()) {
+        throw failure;
+      }
+      return Optional.of(failure.getError().message());
+    }
   }
 
   private List<String> readStrings(Command command) {

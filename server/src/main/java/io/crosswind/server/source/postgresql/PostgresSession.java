@@ -11,7 +11,6 @@ import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ServerConfig;
-import io.crosswind.server.postgres.CollationVersions;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
@@ -56,36 +55,6 @@ final class PostgresSession implements ServerSession {
   private static final double FAR_ROUND_TRIP_SECONDS = 0.01;
 
   private static final int MAX_SHARING_BYTE_COUNT = 16 * 1024;
-  private static final String LOG_POSITION_SQL =
-      """
-      SELECT (pg_control_system()).system_identifier,
-        CASE WHEN r THEN greatest((pg_control_recovery()).min_recovery_end_timeline,
-            (pg_control_checkpoint()).timeline_id)
-          ELSE ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint END,
-        CASE WHEN r THEN coalesce(pg_last_wal_replay_lsn(), '0/0')
-          ELSE pg_current_wal_flush_lsn() END - '0/0', r,
-        format('libc "%%s" and ICU "%%s"', %s, %s)
-      FROM pg_is_in_recovery() AS r\
-      """
-          .formatted(CollationVersions.LIBC_SQL, CollationVersions.ICU_SQL);
-
-  /**
-   * The status and the sender's position are null without {@code pg_read_all_stats}. A receiver
-   * stays behind the replay if it cannot stream, and after a restart until the primary writes. A
-   * log that ends at a page boundary ends in an incomplete record, which cannot be replayed yet.
-   */
-  private static final String RECOVERY_PROGRESS_SQL =
-      """
-      SELECT (SELECT CASE WHEN received % 8192 = 0 AND received - replayed < 32768
-            AND NOT pg_is_wal_replay_paused() AND current_setting('recovery_min_apply_delay') = '0'
-          THEN replayed ELSE received END
-        FROM pg_stat_wal_receiver, (SELECT pg_last_wal_replay_lsn() - '0/0' AS replayed,
-          pg_last_wal_receive_lsn() - '0/0' AS received) AS offsets
-        WHERE coalesce(status, 'streaming') = 'streaming'
-          AND replayed <= greatest(received, latest_end_lsn - '0/0')),
-        coalesce(date_part('epoch', clock_timestamp() - pg_last_xact_replay_timestamp()), 'Infinity'),
-        coalesce(date_part('epoch', pg_last_xact_replay_timestamp()), 0)\
-      """;
 
   private final ServerConfig server;
   private final Connector connector;
@@ -251,9 +220,7 @@ final class PostgresSession implements ServerSession {
 
   @Override
   public LogPosition readLogPosition() {
-    CommandResult.Row row = readControlRow(LOG_POSITION_SQL);
-    return new LogPosition(
-        row.getString(0), row.getLong(1), row.getLong(2), row.getBoolean(3), row.getString(4));
+    return LogQueries.readLogPosition(this::executeFallibleCommand);
   }
 
   @Override
@@ -263,11 +230,7 @@ final class PostgresSession implements ServerSession {
 
   @Override
   public RecoveryProgress readRecoveryProgress() {
-    CommandResult.Row row = readControlRow(RECOVERY_PROGRESS_SQL);
-    return new RecoveryProgress(
-        row.getNullableString(0) == null ? null : row.getLong(0),
-        row.getDouble(1),
-        row.getDouble(2));
+    return LogQueries.readRecoveryProgress(this::executeFallibleCommand);
   }
 
   @Override
@@ -470,6 +433,10 @@ final class PostgresSession implements ServerSession {
     pipeline.addFirst(Command.of("RESET ROLE"));
     pipeline.add(Command.of(Connector.LOGIN_ROLE_SQL));
     cancellation.await(monitorControl.submitCommands(pipeline));
+  }
+
+  private CommandResult executeFallibleCommand(Command command) {
+    return sessionToken.await(monitorControl.submitFallibleCommand(command));
   }
 
   private CommandResult.Row readControlRow(String sql) {

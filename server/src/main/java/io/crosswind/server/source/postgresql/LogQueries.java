@@ -1,0 +1,63 @@
+package io.crosswind.server.source.postgresql;
+
+import io.crosswind.server.postgres.CollationVersions;
+import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.source.LogPosition;
+import io.crosswind.server.source.ServerSession.RecoveryProgress;
+import java.util.function.Function;
+
+/**
+ * Reads positions in the write-ahead log, which only the lag of replicas needs. A server may refuse
+ * these functions and still answer queries.
+ */
+final class LogQueries {
+  private static final String LOG_POSITION_SQL =
+      """
+      SELECT (pg_control_system()).system_identifier,
+        CASE WHEN r THEN greatest((pg_control_recovery()).min_recovery_end_timeline,
+            (pg_control_checkpoint()).timeline_id)
+          ELSE ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint END,
+        CASE WHEN r THEN coalesce(pg_last_wal_replay_lsn(), '0/0')
+          ELSE pg_current_wal_flush_lsn() END - '0/0', r,
+        format('libc "%%s" and ICU "%%s"', %s, %s)
+      FROM pg_is_in_recovery() AS r\
+      """
+          .formatted(CollationVersions.LIBC_SQL, CollationVersions.ICU_SQL);
+
+  /**
+   * The status and the sender's position are null without {@code pg_read_all_stats}. A receiver
+   * stays behind the replay if it cannot stream, and after a restart until the primary writes. A
+   * log that ends at a page boundary ends in an incomplete record, which cannot be replayed yet.
+   */
+  private static final String RECOVERY_PROGRESS_SQL =
+      """
+      SELECT (SELECT CASE WHEN received % 8192 = 0 AND received - replayed < 32768
+            AND NOT pg_is_wal_replay_paused() AND current_setting('recovery_min_apply_delay') = '0'
+          THEN replayed ELSE received END
+        FROM pg_stat_wal_receiver, (SELECT pg_last_wal_replay_lsn() - '0/0' AS replayed,
+          pg_last_wal_receive_lsn() - '0/0' AS received) AS offsets
+        WHERE coalesce(status, 'streaming') = 'streaming'
+          AND replayed <= greatest(received, latest_end_lsn - '0/0')),
+        coalesce(date_part('epoch', clock_timestamp() - pg_last_xact_replay_timestamp()), 'Infinity'),
+        coalesce(date_part('epoch', pg_last_xact_replay_timestamp()), 0)\
+      """;
+
+  private LogQueries() {}
+
+  static LogPosition readLogPosition(Function<Command, CommandResult> executor) {
+    CommandResult.Row row =
+        executor.apply(Command.of(LOG_POSITION_SQL).withCaching()).getFirstRow();
+    return new LogPosition(
+        row.getString(0), row.getLong(1), row.getLong(2), row.getBoolean(3), row.getString(4));
+  }
+
+  static RecoveryProgress readRecoveryProgress(Function<Command, CommandResult> executor) {
+    CommandResult.Row row =
+        executor.apply(Command.of(RECOVERY_PROGRESS_SQL).withCaching()).getFirstRow();
+    return new RecoveryProgress(
+        row.getNullableString(0) == null ? null : row.getLong(0),
+        row.getDouble(1),
+        row.getDouble(2));
+  }
+}
