@@ -23,13 +23,12 @@ Writing their tests showed that the rename of a column made the views of all lat
 A temporary table's `DEFAULT` that selects a field of a composite constant shifted too, because the table recorded only its columns' types. It now also
 records those in its defaults, constraints and indexes, and fails with 55000 once their attributes or enum labels change.
 
-**Views of 0.2.0** have no client's text. After such a change they fail with 55000 if they cast an expression to anything but `text` or `numeric`.
-A cast that the parser dropped, or a literal that it truncated, is not stored anywhere, so no fix is possible for those. Failing every such view
-was rejected: most are right, and widening is the documented migration.
+**Views of 0.2.0** have no client's text. A cast that the parser dropped, or a literal that it truncated, is not stored anywhere. 0.3.0 failed only those that cast an expression
+to anything but `text` or `numeric`, because most others are right, and left the rest wrong. Now each fails with 55000 once a column that it reads has another type.
 
 **Test.** `SessionEquivalenceTest#viewMeansItsOwnTextAfterColumnsAreWidened`, `#viewWithRelativeTimeFailsOnlyIfAColumnThatItReadsIsWidened` and
-`ViewMigrationTest#viewOfEarlierReleaseKeepsNoCastThatMayRoundAWidenedColumn`, which failed without the fix. So did
-`#viewMeansItsOwnTextAfterItsTypesAreReplaced`, `#viewKeepsTheFieldsOfARowConstantWhenAColumnMoves`, `#viewSurvivesTheRenameOfAnEarlierColumn` and
-`#neverRebindsTheConstantsOfATemporaryTablesDefinition`. `UpgradeTest#viewOfEarlierReleaseKeepsARedundantCastAfterItsColumnIsWidened` is expected to fail.
+`ViewMigrationTest#viewOfEarlierReleaseFailsOnlyIfAColumnThatItReadsHasAnotherType`, which failed without the fix. So did
+`#viewMeansItsOwnTextAfterItsTypesAreReplaced`, `#viewSurvivesTheRenameOfAnEarlierColumn` and
+`#neverRebindsTheConstantsOfATemporaryTablesDefinition`. `UpgradeTest#viewOfEarlierReleaseKeepsARedundantCastAfterItsColumnIsWidened` failed before the last change.
 
 **Cost.** The log holds each view's text twice, which counts against the limit for all views. Installing a view reads its inputs' columns once more. Not measured.

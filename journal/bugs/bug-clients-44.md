@@ -10,12 +10,13 @@ After `DROP ATTRIBUTE fee, ADD ATTRIBUTE fee int`, it returned the old `fee`, wh
 **Fix.** The import has the attributes' numbers. A temporary table, or a saved view with a constant of the type, fails with 55000 once a name has another number. A node reinstalls its views after such a change.
 
 **Open.** Values are not adapted. That was not implemented: it needs a rewrite of nested literals, also in the parameters of a query that finds the change while it runs.
-A table's stored whole row keeps the old value of a last column that is dropped and added again. So does a view's constant of a table's row type, because a logical table has no attribute numbers. From the code, a view that was saved without the numbers is not checked either.
+
+**Row types.** A stored whole row, or a view's constant of a table's row type, kept the old value of a last column that was dropped and added again, because a logical table has no attribute numbers. Both are now refused (../clients-dependencies.md). A view of an earlier release keeps its constant.
 
 **Failed attempt.** A view with a constant of a table's row type recorded the table's definition hash, and failed once that changed under the same column names. It broke views after harmless DDL (bug-clients-160.md), and was undone.
 The hash also cannot decide if the names change: `DROP a, ADD a` must keep the value of `b`, and `DROP a, DROP b, ADD b, ADD a` must not. An exact check needs column numbers in the schema cache.
 
 **Test.** `TemporaryTableTypesTest.replacedAttributeDoesNotKeepItsStoredValue` and `replacedAttributeDoesNotKeepItsValueInAViewConstant`, which failed without the fix.
-`replacedColumnDoesNotKeepItsValueInAWholeRow`, `replacedColumnDoesNotKeepItsValueInAViewConstant` and `SessionEquivalenceTest.temporaryTableFollowsAddedAttribute` are expected to fail.
+`SavedViewTypesTest.refusesToStoreAValueOfARowType` covers row types. `SessionEquivalenceTest.temporaryTableFollowsAddedAttribute` is expected to fail.
 
 **Cost.** The schema cache has version 7. An older cache is read, but lacks the numbers until its source is reached.

@@ -1,4 +1,4 @@
-# exactness-171: a saved view reads another attribute of a composite column (partly open)
+# exactness-171: a saved view reads another attribute of a composite column
 
 **Found by** an independent test of the fix in bug-clients-141.md. It predates that fix.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The deparsed alias list is positional. A view records only the types in its `pg_depend`, which omits those of the columns that it reads.
 
-**Fix.** bug-exactness-170.md covers the second form. No fix was tried for the types of columns. Recording them all would make every view that selects a field fail after changes that it survives today.
+**Fix.** bug-exactness-170.md covers the second form. A view now also records the types that its functions in `FROM` return, and the attributes that it selects (../clients-dependencies.md).
 
-**Test.** `TemporaryTableTypesTest.viewDoesNotReadAnotherAttributeOfAnExpandedColumn` is expected to fail.
+**Test.** `TemporaryTableTypesTest.viewDoesNotReadAnotherAttributeOfAnExpandedColumn` failed without the fix.

@@ -1,4 +1,4 @@
-# history-163: a saved view follows an enum label's name at the second of two sources (open)
+# history-163: a saved view follows an enum label's name at the second of two sources
 
 **Found by** an independent test of saved views.
 
@@ -6,6 +6,6 @@
 
 **Cause**, inferred. The second source's type becomes a type of its own, and the view is retyped to it. Label OIDs are recorded only for a type's first source.
 
-**No fix was tried.**
+**Fix.** A view records the label's ID at every source, and is checked against the type that it uses now (../clients-dependencies.md).
 
-**Test.** `SourceSemanticsTest.savedViewKeepsItsEnumLabelIfTheSecondSourceSwapsLabels` is expected to fail.
+**Test.** `SourceSemanticsTest.savedViewKeepsItsEnumLabelIfTheSecondSourceSwapsLabels` failed without the fix.

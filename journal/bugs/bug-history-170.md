@@ -1,4 +1,4 @@
-# history-170: a saved view's ordinality reads a new column (open)
+# history-170: a saved view's ordinality reads a new column
 
 **Found by** an independent test of the fix in bug-history-160.md. It predates that fix.
 
@@ -6,6 +6,6 @@
 
 **Cause**, inferred. The deparsed alias list is applied by position to the wider row.
 
-**No fix was tried.**
+**Fix.** Such a view records all attributes of that type, and fails with 55000 once they differ (../clients-dependencies.md).
 
-**Test.** `TemporaryTableTypesTest.viewKeepsItsOrdinalityAfterAnAttributeIsAdded` is expected to fail.
+**Test.** `TemporaryTableTypesTest.viewKeepsItsOrdinalityAfterAnAttributeIsAdded` failed without the fix.

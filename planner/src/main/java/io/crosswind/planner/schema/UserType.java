@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     lacks, so that a cast to it cannot be evaluated
  * @param casts those with string types and to {@code json}, each of which a source defines in place
  *     of the automatic one that a node would use
- * @param labelsById an enum's labels, or a composite type's attribute names, at the first source
- *     that has the type, by an ID that RENAME VALUE does not change
+ * @param labelsById an enum's labels, or a composite type's attribute names, at each source that
+ *     has the type, beginning with the first, by an ID that a rename does not change
  * @param members the fields of a composite type, or the base type of a domain with an empty name
  * @param defaults a domain's distinct defaults at its sources, each an SQL literal or {@link
  *     #COMPUTED_DEFAULT}
@@ -63,6 +63,23 @@ public record UserType(
     public boolean needsSource() {
       return expression.endsWith(" OR NULL");
     }
+  }
+
+  /** Returns this type without {@link #labelsById}, which grows with the number of sources. */
+  public UserType removeIds() {
+    return new UserType(
+        name,
+        definition,
+        sourceNames,
+        labels,
+        extension,
+        hasOmittedConstraint,
+        casts,
+        Map.of(),
+        members,
+        defaults,
+        isNotNull,
+        writeConstraints);
   }
 
   /** Creates a type without write constraints. */

@@ -304,7 +304,7 @@ final class TypeMerger {
                         null,
                         type.hasOmittedConstraint(),
                         new LinkedHashSet<>(),
-                        mapLabelsById(type),
+                        new LinkedHashMap<>(),
                         listMembers(type, memberTypes),
                         new TreeSet<>(),
                         type.isNotNull(),
@@ -313,6 +313,7 @@ final class TypeMerger {
             && merged.hasOmittedConstraint() == type.hasOmittedConstraint()
             && !logicalNames.containsValue(name)) {
           merged.casts().addAll(type.casts());
+          merged.labelsById().putAll(mapLabelsById(type));
           if (isIdentical) {
             merged.sourceNames().put(source, type.name());
           } else {

@@ -3,19 +3,15 @@ package io.crosswind.server.local;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.UserType;
+import io.crosswind.server.dependency.TypeUsage;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
-import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import java.util.List;
+import java.util.Set;
 
 /** Adds constraints to imported domains, in a transaction that must be rolled back. */
 public final class DomainConstraints {
-  private static final String USED_TYPES_SQL =
-      EnumLabelBindings.TYPES_SQL.formatted(
-          EnumLabelBindings.DIRECT_TABLE_TYPES_SQL
-              + " UNION SELECT oid FROM pg_type WHERE typname = ANY ($2::name[])");
-
   private DomainConstraints() {}
 
   /**
@@ -37,13 +33,10 @@ public final class DomainConstraints {
             .map(SqlToken::value)
             .distinct()
             .toList();
-    Command lookup =
-        Command.of(USED_TYPES_SQL, quotedName, ArrayLiterals.encodeStrings(identifiers));
-    List<String> usedNames =
-        pipeline.executePipeline(List.of(lookup)).getFirst().getRows().stream()
-            .map(row -> row.getString(0))
-            .toList();
-    return domains.stream().filter(domain -> usedNames.contains(domain.name())).toList();
+    Set<String> usedKeys =
+        TypeUsage.readTableUsages(pipeline::executePipeline, quotedName, identifiers, catalog)
+            .keySet();
+    return domains.stream().filter(domain -> usedKeys.contains("TYPE " + domain.name())).toList();
   }
 
   /**

@@ -4,6 +4,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.UserType;
+import io.crosswind.server.dependency.CatalogObjects;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.postgres.Command;
@@ -56,8 +57,8 @@ final class MultirangeNames {
     List<UserType> types = new ArrayList<>();
     Set<String> names = new HashSet<>();
     for (UserType type : catalog.userTypes()) {
-      if (type.definition().startsWith(TypeBindings.MULTIRANGE_PREFIX)
-          || TypeInstaller.mentionsAny(type.definition(), names)) {
+      if (CatalogObjects.isMultirange(type)
+          || CatalogObjects.mentionsAny(type.definition(), names)) {
         types.add(type);
         names.add(type.name());
       }

@@ -13,6 +13,7 @@ import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.dependency.CatalogObjects;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.query.AnalyzedQuery;
@@ -208,7 +209,7 @@ final class SchemaInstaller {
       String definition = tableDefinitions.get(table);
       if (definition == null
           || !definition.equals(installedTables.get(table))
-          || TypeInstaller.mentionsAny(definition, obsoleteTypes)) {
+          || CatalogObjects.mentionsAny(definition, obsoleteTypes)) {
         dropRelation(
             installedTables.getOrDefault(table, "").startsWith("CREATE VIEW ") ? "VIEW" : "TABLE",
             table);
@@ -273,7 +274,6 @@ final class SchemaInstaller {
       ViewEditor editor, ViewDefinition definition, boolean isConfigured, LogicalSchema schema) {
     TableName name = ViewEditor.qualifyName(definition.name());
     SessionSettings settings = editor.getSettings(definition);
-    EnumLabelBindings.checkLabels(definition, schema.catalog());
     editor.connection().execute("BEGIN");
     String sql =
         editor.adaptToInputs(MultirangeNames.resolveTypes(editor, definition, schema.catalog()));
@@ -307,7 +307,7 @@ final class SchemaInstaller {
         || !previous.definition().equals(definition)) {
       editor.createOrReplaceView(definition.name(), List.of(), sql, settings);
     }
-    TypeBindings.checkView(editor, definition, sql, schema.catalog());
+    editor.checkDependencies(definition, sql, schema.catalog());
     if (isConfigured) {
       inputViewNames.put(name, readInputViewNames(editor, name, schema));
     }

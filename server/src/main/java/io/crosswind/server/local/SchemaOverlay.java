@@ -20,6 +20,7 @@ import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.dependency.DependencyCheck;
 import io.crosswind.server.local.QueryAnalyzer.ParsedStatement;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
@@ -249,8 +250,7 @@ final class SchemaOverlay {
     long targetOid = context.isInsert() ? statement.tree().findTargetOid() : 0;
     temporaryTables.forEach((oid, table) -> {
       if (statement.tree().countReferences(oid) > (oid == targetOid ? 1 : 0)) {
-        EnumLabelBindings.checkLabels(table, schema.catalog());
-        AttributeBindings.checkAttributes(editor.connection()::executePipeline, table);
+        DependencyCheck.checkTable(table, schema.catalog());
         AnalyzedQuery rows = analyzeRows(table, typeOids.size());
         schema
             .views()
@@ -409,11 +409,10 @@ final class SchemaOverlay {
     }
     editor.connection().execute("SAVEPOINT creation");
     try {
-      EnumLabelBindings.checkLabels(view, schema.catalog());
       String sql =
           editor.adaptToInputs(MultirangeNames.resolveTypes(editor, view, schema.catalog()));
       editor.createOrReplaceView(view.name(), List.of(), sql, editor.getSettings(view));
-      TypeBindings.checkView(editor, view, sql, schema.catalog());
+      editor.checkDependencies(view, sql, schema.catalog());
       if (!isClientView(view)) {
         checkConfiguredInputs(name);
         editor.checkColumnBindings(sql, /* isGrantedInput= */ false);

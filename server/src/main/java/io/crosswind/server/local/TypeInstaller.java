@@ -7,6 +7,8 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.UserType;
+import io.crosswind.server.dependency.CatalogObjects;
+import io.crosswind.server.dependency.DependencyCheck;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,8 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,9 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 final class TypeInstaller {
   private static final Logger LOGGER = LoggerFactory.getLogger(TypeInstaller.class);
-  private static final Pattern QUALIFIED_NAME =
-      Pattern.compile("(%1$s)\\.%1$s".formatted("(?:(?:\"[^\"]*+\")++|[a-z_][a-z0-9_]*+)"));
-  private static final String COLLATION_PREFIX = "CREATE COLLATION ";
 
   private final LocalServer server;
   private final TypeOids typeOids = new TypeOids();
@@ -44,24 +41,23 @@ final class TypeInstaller {
 
   /**
    * Returns whether {@link #installTypes} has nothing to create, alter or drop, and no source has
-   * replaced an attribute with one of the same name.
+   * renamed or replaced a label or attribute.
    */
   boolean isCurrent(Catalog catalog) {
-    Map<String, UserType> objects = mapObjects(catalog);
+    Map<String, UserType> objects = CatalogObjects.mapObjects(catalog);
     return objects.size() == installed.size()
         && objects.entrySet().stream()
             .allMatch(entry -> {
               UserType previous = installed.get(entry.getKey());
               return previous != null
                   && previous.definition().equals(entry.getValue().definition())
-                  && !AttributeBindings.hasReplacedAttribute(
-                      previous.labelsById(), entry.getValue());
+                  && !DependencyCheck.hasChangedIds(previous, entry.getValue());
             });
   }
 
   /** Returns the names of the objects that {@link #installTypes} will drop. */
   Set<String> listObsoleteNames(Catalog catalog) {
-    Map<String, UserType> expected = mapObjects(catalog);
+    Map<String, UserType> expected = CatalogObjects.mapObjects(catalog);
     Set<String> names = new HashSet<>();
     installed.forEach((key, object) -> {
       UserType successor = expected.get(key);
@@ -69,7 +65,9 @@ final class TypeInstaller {
           successor != null
               && (successor.definition().equals(object.definition())
                   || (!successor.labels().isEmpty() && !object.labels().isEmpty()));
-      if (!isKept || (object.labels().isEmpty() && mentionsAny(object.definition(), names))) {
+      if (!isKept
+          || (object.labels().isEmpty()
+              && CatalogObjects.mentionsAny(object.definition(), names))) {
         names.add(object.name());
       }
     });
@@ -90,7 +88,7 @@ final class TypeInstaller {
       }
     }
     failures.clear();
-    mapObjects(catalog)
+    CatalogObjects.mapObjects(catalog)
         .forEach((key, object) -> {
           UserType previous = installed.get(key);
           try {
@@ -101,7 +99,8 @@ final class TypeInstaller {
             }
             if (!object.defaults().isEmpty()
                 && (previous == null || !previous.defaults().equals(object.defaults()))) {
-              DomainDefaults.applyDefault(server, object, findName(object.name()).group(1));
+              DomainDefaults.applyDefault(
+                  server, object, CatalogObjects.findName(object.name()).group(1));
             }
             installed.put(key, object);
           } catch (QueryException failure) {
@@ -113,7 +112,7 @@ final class TypeInstaller {
   }
 
   private void createObject(UserType object) {
-    server.executeScriptAsOwner(defineSchema(findName(object.name()).group(1)));
+    server.executeScriptAsOwner(defineSchema(CatalogObjects.findName(object.name()).group(1)));
     boolean isDomain = object.definition().startsWith("CREATE DOMAIN ");
     if (isDomain) {
       // Its constraints are a source's text, so the protocol must limit it to one statement.
@@ -132,16 +131,9 @@ final class TypeInstaller {
   /** Returns why a type or collation that {@code definition} uses could not be created. */
   Optional<QueryError> findFailure(String definition) {
     return failures.entrySet().stream()
-        .filter(failure -> mentionsAny(definition, Set.of(failure.getKey())))
+        .filter(failure -> CatalogObjects.mentionsAny(definition, Set.of(failure.getKey())))
         .map(Map.Entry::getValue)
         .findFirst();
-  }
-
-  static boolean mentionsAny(String definition, Set<String> names) {
-    return names.stream()
-        .filter(definition::contains)
-        .anyMatch(name ->
-            Pattern.compile(" " + Pattern.quote(name) + "(?![\\w$])").matcher(definition).find());
   }
 
   static String defineSchema(String quotedName) {
@@ -172,19 +164,5 @@ final class TypeInstaller {
       }
     }
     return script.toString();
-  }
-
-  static Map<String, UserType> mapObjects(Catalog catalog) {
-    Map<String, UserType> objects = new LinkedHashMap<>();
-    for (String definition : catalog.collationDefinitions()) {
-      String name = findName(definition.substring(COLLATION_PREFIX.length())).group();
-      objects.put("COLLATION " + name, new UserType(name, definition, Map.of()));
-    }
-    catalog.userTypes().forEach(type -> objects.put("TYPE " + type.name(), type));
-    return objects;
-  }
-
-  private static MatchResult findName(String text) {
-    return QUALIFIED_NAME.matcher(text).results().findFirst().orElseThrow();
   }
 }

@@ -1,6 +1,7 @@
 package io.crosswind.server.local;
 
 import io.crosswind.planner.schema.UserType;
+import io.crosswind.server.dependency.CatalogObjects;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -79,7 +80,7 @@ final class TypeOids {
         + salts.entrySet().stream()
             .filter(part ->
                 !part.getKey().equals(type.name())
-                    && TypeInstaller.mentionsAny(type.definition(), Set.of(part.getKey())))
+                    && CatalogObjects.mentionsAny(type.definition(), Set.of(part.getKey())))
             .mapToInt(part -> 31 * part.getValue())
             .sum();
   }

@@ -9,6 +9,8 @@ import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.analysis.ColumnBindingCheck;
+import io.crosswind.server.dependency.Dependencies;
+import io.crosswind.server.dependency.DependencyCheck;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.postgres.Command;
@@ -139,7 +141,9 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
       String name, List<String> columns, String sql, SessionSettings settings, Catalog catalog) {
     List<String> expectedNames = listResolvedNames(sql, settings);
     createOrReplaceView(name, columns, sql, settings);
-    String deparsedSql = deparseView(SqlText.quoteTableName(qualifyName(name)));
+    String quotedName = SqlText.quoteTableName(qualifyName(name));
+    Dependencies.checkNewView(connection::executePipeline, quotedName, catalog);
+    String deparsedSql = deparseView(quotedName);
     ViewDefinition deparsed =
         readDefinition(
             name, deparsedSql, new ViewDefinition.Origin(sql, columns, settings), catalog);
@@ -215,20 +219,27 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
     }
   }
 
-  /** Returns the existing view {@code name} with its current inputs and enum labels. */
+  /** Returns the existing view {@code name} with its current inputs and dependencies. */
   ViewDefinition readDefinition(
       String name, String deparsedSql, ViewDefinition.@Nullable Origin origin, Catalog catalog) {
     String quotedName = SqlText.quoteTableName(qualifyName(name));
+    Dependencies dependencies =
+        Dependencies.readView(connection::executePipeline, quotedName, deparsedSql, catalog);
     return new ViewDefinition(
         name,
         deparsedSql,
         readInputs(name),
         null,
-        EnumLabelBindings.readViewLabels(this, quotedName, deparsedSql, catalog),
+        dependencies.enumLabels(),
         origin,
-        AttributeBindings.readViewAttributes(connection::executePipeline, quotedName),
-        AttributeBindings.removeUnusedAttributeIds(
-            this, quotedName, TypeBindings.readViewBindings(this, name, deparsedSql, catalog)));
+        dependencies.attributeNames(),
+        dependencies.typeBindings());
+  }
+
+  /** Throws SQLSTATE 55000 if {@code view}, now created from {@code sql}, has another meaning. */
+  void checkDependencies(ViewDefinition view, String sql, Catalog catalog) {
+    String quotedName = SqlText.quoteTableName(qualifyName(view.name()));
+    DependencyCheck.checkView(connection::executePipeline, quotedName, view, sql, catalog);
   }
 
   /**
@@ -237,7 +248,6 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
    * tables with the recorded columns, those are altered, and PostgreSQL deparses the view again.
    */
   String adaptToInputs(ViewDefinition view) {
-    AttributeBindings.checkAttributes(connection::executePipeline, view);
     String typedSql = new ViewRetyper(this, view).deparseForCurrentTypes();
     List<String> statements = new ArrayList<>();
     List<String> alterations = new ArrayList<>();
@@ -414,7 +424,10 @@ record ViewEditor(PostgresConnection connection, SessionSettings defaultSettings
                 && (tokens.get(index - 2).matches(")") || isName.test(tokens.get(index - 2))));
   }
 
-  /** Returns whether {@code sql} casts anything but a whole row to the type of {@code table}. */
+  /**
+   * Returns whether {@code sql} casts anything but a whole row to the type of {@code table}. A view
+   * of 0.3.0 may have a constant of that type.
+   */
   private static boolean hasRowConstant(String sql, TableName table) {
     List<SqlToken> tokens = SqlLexer.tokenizeSql(sql);
     return IntStream.range(5, tokens.size())

@@ -5,13 +5,9 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SqlText;
-import io.crosswind.server.lexer.SqlLexer;
-import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.query.ViewDefinition;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * Deparses a saved view again after the type of a column that it reads has changed. Deparsed text
@@ -19,8 +15,6 @@ import java.util.stream.IntStream;
  * not need.
  */
 record ViewRetyper(ViewEditor editor, ViewDefinition view) {
-  private static final Set<String> LOSSLESS_TYPES = Set.of("text", "numeric");
-
   /** Returns text for the inputs' recorded columns with their current types, or throws 55000. */
   String deparseForCurrentTypes() {
     if (view.settings() != null || view.inputs().stream().noneMatch(this::hasChangedType)) {
@@ -28,10 +22,7 @@ record ViewRetyper(ViewEditor editor, ViewDefinition view) {
     }
     ViewDefinition.Origin origin = view.origin();
     if (origin == null) {
-      if (hasLossyCast(view.sql())) {
-        throw createReplacementError();
-      }
-      return view.sql();
+      throw createReplacementError();
     }
     if (AnalysisCache.mayHaveRelativeTime(origin.sql())
         && !deparseOrigin(origin, /* usesRecordedTypes= */ true).equals(view.sql())) {
@@ -91,19 +82,6 @@ record ViewRetyper(ViewEditor editor, ViewDefinition view) {
 
   private static String getRecordedType(ViewDefinition.Input input, ViewEditor.InputColumn column) {
     return input.readTypes().getOrDefault(column.name(), column.type());
-  }
-
-  /** In deparsed text, only a literal is cast without parentheses. */
-  private static boolean hasLossyCast(String sql) {
-    List<SqlToken> tokens = SqlLexer.tokenizeSql(sql + ";");
-    return IntStream.range(3, tokens.size() - 1)
-        .filter(index ->
-            tokens.get(index - 3).matches(")")
-                && tokens.get(index - 2).matches(":")
-                && tokens.get(index - 1).matches(":"))
-        .anyMatch(index ->
-            !LOSSLESS_TYPES.contains(tokens.get(index).value())
-                || tokens.get(index + 1).matches("("));
   }
 
   private static QueryException createReplacementError() {

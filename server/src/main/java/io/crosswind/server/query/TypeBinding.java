@@ -12,7 +12,8 @@ import java.util.stream.Stream;
  * @param sourceNames by source, the type's name there
  * @param labels the labels of an enum, in order
  * @param memberTypes by attribute of a composite type, its type; by the empty name, a domain's base
- * @param labelsById the labels, by an ID that RENAME VALUE does not change
+ * @param labelsById by an ID that a rename does not change, the labels at the first source, or the
+ *     attributes that are used
  */
 public record TypeBinding(
     String key,
@@ -21,6 +22,10 @@ public record TypeBinding(
     List<String> labels,
     Map<String, String> memberTypes,
     Map<String, String> labelsById) {
+  public TypeBinding withIds(Map<String, String> namesById) {
+    return new TypeBinding(key, definitionHash, sourceNames, labels, memberTypes, namesById);
+  }
+
   public long countCharacters() {
     return Stream.of(
             List.of(key),

@@ -13,10 +13,9 @@ import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.dependency.DependencyCheck;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
-import io.crosswind.server.local.AttributeBindings;
-import io.crosswind.server.local.EnumLabelBindings;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.local.LocalSettings;
 import io.crosswind.server.local.PipelineExecutor;
@@ -184,7 +183,6 @@ record TableEditor(
         parameters.getTimeoutMillis(),
         cancellation,
         pipeline -> {
-          AttributeBindings.checkAttributes(pipeline, table.schema().definition());
           pipeline.executePipeline(commands);
           var sequences = new SequenceReader(pipeline, table);
           List<String> commandTags =
@@ -193,7 +191,7 @@ record TableEditor(
                   : write.apply(pipeline);
           TemporaryTable changed =
               readTable(
-                  table.schema().addEnumLabels(pipeline, catalog),
+                  table.schema().addEnumLabels(catalog),
                   table.onCommit(),
                   sequences,
                   pipeline,
@@ -431,7 +429,6 @@ record TableEditor(
             parameters.getTimeoutMillis(),
             cancellation,
             pipeline -> {
-              AttributeBindings.checkAttributes(pipeline, table.schema().definition());
               pipeline.executePipeline(commands);
               var sequences = new SequenceReader(pipeline, table);
               List<Command> executions =
@@ -516,7 +513,6 @@ record TableEditor(
               parameters.getTimeoutMillis(),
               cancellation,
               pipeline -> {
-                AttributeBindings.checkAttributes(pipeline, table.schema().definition());
                 pipeline.executePipeline(commands);
                 action.accept(pipeline);
                 return table;
@@ -584,7 +580,7 @@ record TableEditor(
       UnaryOperator<String> checkFormatter,
       UnaryOperator<String> clockBinder) {
     TemporaryTableSchema schema = table.schema();
-    EnumLabelBindings.checkLabels(schema.definition(), evaluator.getCatalog());
+    DependencyCheck.checkTable(schema.definition(), evaluator.getCatalog());
     List<Command> commands = new ArrayList<>(List.of(createDefinitionSettings()));
     schema.creationStatements().forEach(sql -> commands.add(Command.of(clockBinder.apply(sql))));
     if (table.rows().byteCount() > 0) {

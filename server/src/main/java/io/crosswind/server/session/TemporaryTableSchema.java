@@ -6,11 +6,9 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.ValueType;
-import io.crosswind.server.local.AttributeBindings;
-import io.crosswind.server.local.EnumLabelBindings;
+import io.crosswind.server.dependency.Dependencies;
 import io.crosswind.server.local.LocalSettings;
 import io.crosswind.server.local.PipelineExecutor;
-import io.crosswind.server.local.TypeBindings;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.query.QueryContext;
@@ -128,15 +126,16 @@ record TemporaryTableSchema(
                 .formatted(sequence.getString(0), table, sequence.getString(1)));
       }
     }
+    Dependencies dependencies = Dependencies.readTable(pipeline::executePipeline, table, catalog);
     return new TemporaryTableSchema(
         new QueryContext.TableDefinition(
             name,
             listValues(columns, 0),
             listValues(columns, 1),
             listFlaggedColumns(columns, 4),
-            EnumLabelBindings.readTableLabels(pipeline, table, catalog),
-            AttributeBindings.readTableAttributes(pipeline, table),
-            TypeBindings.readTableBindings(pipeline, table, catalog)),
+            dependencies.enumLabels(),
+            dependencies.attributeNames(),
+            dependencies.typeBindings()),
         listValues(columns, 6).stream().map(ValueType::of).toList(),
         creationStatements,
         listValues(results.get(2).getRows(), 0).stream()
@@ -148,21 +147,17 @@ record TemporaryTableSchema(
   }
 
   /** Returns this schema with the labels that its enums have gained, which new rows may contain. */
-  TemporaryTableSchema addEnumLabels(PipelineExecutor pipeline, Catalog catalog) {
+  TemporaryTableSchema addEnumLabels(Catalog catalog) {
     if (columnTypes.stream().noneMatch(Types::isUserDefined)) {
       return this;
     }
-    Map<String, String> labels =
-        EnumLabelBindings.readTableLabels(
-            pipeline, TemporaryTable.formatSqlName(definition.name()), catalog);
-    labels.putAll(definition.enumLabels());
     return new TemporaryTableSchema(
         new QueryContext.TableDefinition(
             definition.name(),
             definition.columns(),
             definition.types(),
             definition.primaryKey(),
-            labels,
+            Dependencies.of(definition).addNewLabels(catalog),
             definition.attributeNames(),
             definition.typeBindings()),
         columnTypes,

@@ -2,26 +2,26 @@ package io.crosswind.server.session;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.UserType;
 import io.crosswind.server.cluster.SavedView;
 import io.crosswind.server.cluster.ViewStore;
+import io.crosswind.server.cluster.ViewTransaction;
+import io.crosswind.server.dependency.Dependencies;
 import io.crosswind.server.local.LocalDatabase;
-import io.crosswind.server.query.TypeBinding;
 import io.crosswind.server.query.ViewDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives each view that 0.2.0 saved the inputs and enum labels that it has when this node first
- * installs it, and saves them in the log. So it does with the type bindings that a view lacks.
- * Thread-safe.
+ * Records the inputs and {@link Dependencies} that a view of an earlier release lacks, as they are
+ * when this node first installs it, and saves them in the log. Thread-safe.
  */
 final class ViewMigration {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewMigration.class);
@@ -30,6 +30,8 @@ final class ViewMigration {
   private final ViewStore store;
   private final Function<List<ViewDefinition.Input>, List<String>> savedViewSelector;
   private final Map<SavedView, SavedView> migratedViews = new ConcurrentHashMap<>();
+  private final Set<SavedView> completedViews = ConcurrentHashMap.newKeySet();
+  private volatile List<UserType> completedTypes = List.of();
   private final Set<SavedView> unsavedViews = ConcurrentHashMap.newKeySet();
 
   ViewMigration(
@@ -48,19 +50,18 @@ final class ViewMigration {
 
   /** Must be called after {@code views} are installed, before the schema changes again. */
   void recordInputs(List<SavedView> views) {
+    Catalog catalog = database.getCatalog();
+    // A schema that an earlier release cached has no IDs, so each import may add some.
+    completedViews.retainAll(
+        catalog.userTypes().equals(completedTypes) ? Set.copyOf(views) : Set.of());
+    completedTypes = catalog.userTypes();
+    // Until a source is imported, another source's type may have the name of its type.
+    boolean hasAllSources = catalog.sources().values().stream().allMatch(SourceProfile::isImported);
     for (SavedView view : views) {
-      if (view.version() == 0 && !migratedViews.containsKey(view)) {
+      if (!completedViews.contains(view) && (hasAllSources || lacksInputs(addInputs(view)))) {
         database
             .completeViewDefinition(view.name(), view.sql())
-            .ifPresent(definition -> {
-              var migrated =
-                  new SavedView(
-                      definition, view.owner(), 0, savedViewSelector.apply(definition.inputs()));
-              migratedViews.put(view, migrated);
-              unsavedViews.add(migrated);
-            });
-      } else if (lacksBindings(view)) {
-        recordBindings(view);
+            .ifPresent(installed -> completeView(view, installed));
       }
     }
     if (!unsavedViews.isEmpty()) {
@@ -68,67 +69,45 @@ final class ViewMigration {
     }
   }
 
-  /** A log of version 3 has no type bindings, and a schema that 0.2.0 cached has no label IDs. */
-  private boolean lacksBindings(SavedView view) {
-    // Until a source is imported, another source's type may have the name of its type.
-    if (!database.getCatalog().sources().values().stream().allMatch(SourceProfile::isImported)) {
-      return false;
-    }
-    List<TypeBinding> bindings = addInputs(view).typeBindings();
-    List<UserType> types = database.getCatalog().userTypes();
-    if (bindings.isEmpty()) {
-      return !migratedViews.containsKey(view)
-          && (view.settings() != null
-              || view.sql().contains(" COLLATE ")
-              || types.stream().map(UserType::name).anyMatch(view.sql()::contains));
-    }
-    return bindings.stream()
-        .filter(binding -> !binding.labels().isEmpty() && binding.labelsById().isEmpty())
-        .anyMatch(binding ->
-            types.stream()
-                .anyMatch(type ->
-                    !type.labelsById().isEmpty() && binding.key().equals("TYPE " + type.name())));
+  /** 0.2.0 saved only the deparsed text. */
+  private static boolean lacksInputs(SavedView view) {
+    return view.inputs().isEmpty() && view.origin() == null && view.settings() == null;
   }
 
-  private void recordBindings(SavedView view) {
+  private void completeView(SavedView view, ViewDefinition installed) {
+    completedViews.add(view);
     SavedView previous = addInputs(view);
-    database
-        .completeViewDefinition(view.name(), view.sql())
-        .ifPresent(installed -> {
-          ViewDefinition saved = previous.toDefinition();
-          Map<String, String> labels = new TreeMap<>(installed.enumLabels());
-          labels.putAll(saved.enumLabels());
-          var migrated =
-              new SavedView(
-                  new ViewDefinition(
-                      saved.name(),
-                      saved.sql(),
-                      saved.inputs(),
-                      saved.settings(),
-                      labels,
-                      saved.origin(),
-                      saved.attributeNames(),
-                      installed.typeBindings()),
-                  view.owner(),
-                  view.version(),
-                  previous.inputNames());
-          migratedViews.put(view, migrated);
-          if (!migrated.equals(previous)) {
-            unsavedViews.remove(previous);
-            unsavedViews.add(migrated);
-          }
-        });
+    boolean lacksInputs = lacksInputs(previous);
+    Dependencies dependencies =
+        Dependencies.of(previous.toDefinition()).addMissing(Dependencies.of(installed));
+    var migrated =
+        new SavedView(
+            view.name(),
+            view.owner(),
+            view.sql(),
+            view.version(),
+            lacksInputs ? savedViewSelector.apply(installed.inputs()) : previous.inputNames(),
+            lacksInputs ? installed.inputs() : previous.inputs(),
+            view.settings(),
+            dependencies.enumLabels(),
+            view.origin(),
+            dependencies.attributeNames(),
+            dependencies.typeBindings());
+    if (!migrated.equals(previous) || (view.version() == 0 && !migratedViews.containsKey(view))) {
+      migratedViews.put(view, migrated);
+      unsavedViews.remove(previous);
+      unsavedViews.add(migrated);
+    }
   }
 
   /** Blocks. After a failure, the next call tries again. */
   synchronized void saveInputs() {
     for (SavedView view : List.copyOf(unsavedViews)) {
       try {
+        long id = ViewTransaction.createId();
         store.commitTransaction(
-            PendingViews.EMPTY
-                .withExpectedView(view.name(), view)
-                .withSavedView(view)
-                .toTransaction());
+            new ViewTransaction(
+                id, Map.of(view.name(), view.version()), List.of(), List.of(view.withVersion(id))));
       } catch (QueryException failure) {
         LOGGER.info("cannot save the inputs of view {}: {}", view.name(), failure.getMessage());
         // After a conflict, another node or a client has replaced or dropped the view.

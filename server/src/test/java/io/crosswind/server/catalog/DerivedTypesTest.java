@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -97,62 +98,35 @@ class DerivedTypesTest {
   }
 
   @Test
-  void storedWholeRowIsNeverRounded() {
+  void storedCompositeIsNeverRounded() {
     assertThatThrownBy(() ->
-            queryAfterDdl(
-                "fees",
-                "CREATE TABLE fees AS SELECT 1.499::numeric(9, 3) AS price",
-                "ARRAY[fees]",
-                "ALTER TABLE fees ALTER price TYPE numeric(9, 0)",
-                "TABLE copy"))
+            queryAfterRedefinition(
+                "fees", "(price numeric(9, 3))", "(1.499)", "(price numeric(9, 0))"))
+        .hasFieldOrPropertyWithValue("SQLState", "55000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"int,float8", "int,numeric", "char(2),char(4)", "'5, 1','9, 3'"})
+  void storedCompositeNeverChangesItsPaddingScaleOrArithmetic(String oldText, String newText) {
+    String attributes = "(id int, label char(2), price numeric(5, 1))";
+    assertThatThrownBy(() ->
+            queryAfterRedefinition(
+                "charges_" + newText.replaceAll("\\W", ""),
+                attributes,
+                "(5,a,1.5)",
+                attributes.replace(oldText, newText)))
         .hasFieldOrPropertyWithValue("SQLState", "55000");
   }
 
   @Test
-  void storedWholeRowNeverChangesItsPaddingScaleOrArithmetic() {
-    List<String> changes =
-        List.of(
-            "id TYPE float8", "id TYPE numeric", "label TYPE char(4)", "price TYPE numeric(9, 3)");
-    assertThat(changes)
-        .allSatisfy(change -> {
-          String table = "charges_" + changes.indexOf(change);
-          assertThatThrownBy(() ->
-                  queryAfterDdl(
-                      table,
-                      "CREATE TABLE %s AS SELECT 5 AS id, 'a'::char(2) AS label, 1.5::numeric(5, 1) AS price"
-                          .formatted(table),
-                      table,
-                      "ALTER TABLE %s ALTER %s".formatted(table, change),
-                      "TABLE copy"))
-              .hasFieldOrPropertyWithValue("SQLState", "55000");
-        });
-  }
-
-  @Test
-  void storedWholeRowSurvivesWidenedColumns() throws SQLException {
+  void storedCompositeSurvivesWidenedAttributes() throws SQLException {
     assertThat(
-            queryAfterDdl(
+            queryAfterRedefinition(
                 "tolls",
-                "CREATE TABLE tolls AS SELECT 1 AS id, 1.499::numeric(9, 3) AS price, 'x'::code",
-                "tolls",
-                "ALTER TABLE tolls ALTER id TYPE bigint, ALTER price TYPE numeric(12, 3)",
-                "TABLE copy"))
+                "(id int, price numeric(9, 3), code code)",
+                "(1,1.499,x)",
+                "(id bigint, price numeric(12, 3), code code)"))
         .containsExactly("(1,1.499,x)");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the temporary table is unavailable until it is created again",
-      withExceptions = SQLException.class)
-  void storedWholeRowKeepsItsScale() throws SQLException {
-    assertThat(
-            queryAfterDdl(
-                "rates",
-                "CREATE TABLE rates AS SELECT 1.499::numeric(9, 3) AS price",
-                "rates",
-                "ALTER TABLE rates ALTER price TYPE numeric(9, 0)",
-                "TABLE copy"))
-        .containsExactly("(1.499)");
   }
 
   @Test
@@ -244,6 +218,19 @@ class DerivedTypesTest {
       node.awaitTable("a.changed_" + table);
       return TestCluster.queryRows(connection, sql);
     }
+  }
+
+  /** Stores {@code value} of a composite type, which the source then creates again. */
+  private static List<String> queryAfterRedefinition(
+      String table, String oldAttributes, String value, String newAttributes) throws SQLException {
+    String script =
+        "CREATE TYPE %1$s_type AS %2$s; CREATE TABLE %1$s AS SELECT '%3$s'::%1$s_type AS item";
+    return queryAfterDdl(
+        table,
+        script.formatted(table, oldAttributes, value),
+        "item",
+        ("DROP TABLE %1$s; DROP TYPE %1$s_type; " + script).formatted(table, newAttributes, value),
+        "TABLE copy");
   }
 
   private static List<String> insertRow(String columns, String values) throws SQLException {

@@ -530,9 +530,6 @@ class SourceSemanticsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a view records label OIDs only for the first source of an enum",
-      withExceptions = AssertionError.class)
   void savedViewKeepsItsEnumLabelIfTheSecondSourceSwapsLabels() throws SQLException {
     for (String source : List.of("a", "b")) {
       server.executeScript(

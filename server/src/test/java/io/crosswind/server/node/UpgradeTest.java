@@ -298,9 +298,6 @@ class UpgradeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "0.2.0 saved the deparsed text, which lacks the redundant cast",
-      withExceptions = AssertionError.class)
   void viewOfEarlierReleaseKeepsARedundantCastAfterItsColumnIsWidened() {
     try (TestCluster cluster = TestCluster.startUnshared(1)) {
       cluster
@@ -605,7 +602,7 @@ class UpgradeTest {
     }
   }
 
-  private static void extractArchive(String resourceName, Path directory) throws IOException {
+  static void extractArchive(String resourceName, Path directory) throws IOException {
     try (var archive =
         new ZipInputStream(requireNonNull(UpgradeTest.class.getResourceAsStream(resourceName)))) {
       for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {

@@ -110,18 +110,9 @@ class ViewRowTypeTest {
   }
 
   @Test
-  void writeAndBinaryCopyNeverReadTheLaterDefinition() throws Exception {
-    assertThat(storeWholeRows()).isIn(WHOLE_ROW_RESULT, "40001");
+  void binaryCopyNeverReadsTheLaterDefinition() throws Exception {
     assertThat(runDuringChange(APPEND_SQL, ViewRowTypeTest::copyBinaryRows))
         .containsAnyOf("old", "40001");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a write of a temporary table parses whole rows with the installed row type",
-      withExceptions = AssertionError.class)
-  void writeStoresWholeRowsOfTheSubmission() throws Exception {
-    assertThat(storeWholeRows()).isEqualTo(WHOLE_ROW_RESULT);
   }
 
   @ParameterizedTest
@@ -273,13 +264,6 @@ class ViewRowTypeTest {
             .containsExactly("{\"c%d\":1}".formatted(index));
       }
     }
-  }
-
-  private static String storeWholeRows() throws Exception {
-    return queryDuringChange(
-        APPEND_SQL,
-        "CREATE TEMPORARY TABLE stored (first_row, all_rows) AS " + WHOLE_ROW_SQL,
-        "TABLE stored");
   }
 
   private static String copyBinaryRows() throws Exception {

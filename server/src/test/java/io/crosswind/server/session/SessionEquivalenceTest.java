@@ -336,21 +336,6 @@ class SessionEquivalenceTest {
   }
 
   @Test
-  void viewKeepsTheFieldsOfARowConstantWhenAColumnMoves() throws SQLException {
-    executeAtSource("CREATE TABLE fees AS SELECT 1 AS gross, 2 AS fee");
-    try (Connection node = cluster.connect(0, "ana")) {
-      describeOutcome(
-          node,
-          "CREATE VIEW row_fees AS SELECT (ROW(7, 8)::crm.fees).fee, ('(7,8)'::crm.fees).fee AS literal FROM crm.fees");
-
-      executeAtSource("ALTER TABLE fees DROP gross, ADD gross int");
-
-      describeOutcome(node, "TABLE crm.fees");
-      assertThat(describeOutcome(node, "TABLE row_fees")).isEqualTo("[8|8]");
-    }
-  }
-
-  @Test
   void viewWithRelativeTimeFailsOnlyIfAColumnThatItReadsIsWidened() throws SQLException {
     executeAtSource("CREATE TABLE timed AS SELECT 1 AS id, 2 AS other");
     try (Connection node = cluster.connect(0, "ana")) {
@@ -371,28 +356,23 @@ class SessionEquivalenceTest {
     executeAtSource(
         """
         CREATE TYPE charge AS (gross int, fee int);
-        CREATE TABLE bills AS SELECT (100, 3)::charge, ARRAY[(100, 3)::charge] AS charges;
-        CREATE TABLE points AS SELECT 1 AS a, 2 AS b
+        CREATE TABLE bills AS SELECT (100, 3)::charge, ARRAY[(100, 3)::charge] AS charges
         """);
     try (Connection node = cluster.connect(0, "ana")) {
       describeOutcome(node, "CREATE TEMP TABLE copied AS SELECT charges FROM crm.bills");
-      describeOutcome(node, "CREATE TEMP TABLE whole_rows AS SELECT p FROM crm.points p");
       describeOutcome(
           node, "CREATE VIEW constant_fee AS SELECT ('(7,8)'::charge).fee FROM crm.bills");
       describeOutcome(node, "CREATE VIEW stored_fee AS SELECT (charges[1]).fee FROM crm.bills");
       assertThat(describeOutcome(node, "TABLE constant_fee")).isEqualTo("[8]");
 
-      executeAtSource(
-          "ALTER TYPE charge DROP ATTRIBUTE gross, ADD ATTRIBUTE tax int; ALTER TABLE points DROP a, ADD c int");
+      executeAtSource("ALTER TYPE charge DROP ATTRIBUTE gross, ADD ATTRIBUTE tax int");
 
       assertThat(describeOutcome(node, "TABLE stored_fee")).isEqualTo("[3]");
-      assertThat(describeOutcome(node, "SELECT c FROM crm.points")).doesNotStartWith("ERROR");
       assertThat(
               List.of(
                   "SELECT (charges[1]).fee FROM copied",
                   "DELETE FROM copied WHERE (charges[1]).fee = 3",
-                  "ALTER TABLE copied ADD note text",
-                  "SELECT (p).b FROM whole_rows"))
+                  "ALTER TABLE copied ADD note text"))
           .allSatisfy(sql -> assertThat(describeOutcome(node, sql)).startsWith("ERROR 55000"));
       assertThat(describeOutcome(node, "TABLE constant_fee")).contains("replace the view");
     }

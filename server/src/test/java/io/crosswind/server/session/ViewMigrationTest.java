@@ -138,8 +138,7 @@ class ViewMigrationTest {
   }
 
   @Test
-  void viewOfEarlierReleaseKeepsNoCastThatMayRoundAWidenedColumn(@TempDir Path directory) {
-    var inputs = List.of(new ViewDefinition.Input(TABLE, List.of("id"), Map.of("id", "integer")));
+  void viewOfEarlierReleaseFailsOnlyIfAColumnThatItReadsHasAnotherType(@TempDir Path directory) {
     var table =
         new LogicalTable(
             TABLE, List.of(new Column("id", Types.NUMERIC, false)), List.of(), null, List.of());
@@ -160,8 +159,8 @@ class ViewMigrationTest {
               .map(type ->
                   new ViewDefinition(
                       type + "_ids",
-                      "SELECT COALESCE((t.id)::%s, '0'::%1$s) FROM public.t".formatted(type),
-                      inputs,
+                      "SELECT t.id FROM public.t",
+                      List.of(new ViewDefinition.Input(TABLE, List.of("id"), Map.of("id", type))),
                       null,
                       Map.of(),
                       null,

@@ -58,7 +58,7 @@ public record StageAssumptions(
     List<UserType> types = new ArrayList<>();
     for (UserType type : catalog.userTypes().reversed()) {
       if (containsName(usedText, type.name())) {
-        types.add(type);
+        types.add(type.removeIds());
         usedText.append(' ').append(removeQuotes(type.definition()));
       }
     }

@@ -1,4 +1,4 @@
-package io.crosswind.server.local;
+package io.crosswind.server.dependency;
 
 import java.util.List;
 import java.util.Map;

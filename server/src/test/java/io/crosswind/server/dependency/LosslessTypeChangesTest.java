@@ -1,4 +1,4 @@
-package io.crosswind.server.local;
+package io.crosswind.server.dependency;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
