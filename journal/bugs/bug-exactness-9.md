@@ -11,10 +11,8 @@ padding. (c) A `tsvector` from a WIN1252 source had its lexemes in another order
 columns if
 the query reads a source of another encoding. The same goes for user-defined types, which may contain them.
 
-(a) `seg` has no binary format, and a text built from `seg_lower` and `seg_upper` alone changes the digit counts that the value also
-stores. `ExactText` tries two texts, one that replaces only the inexact bounds and one in the form `5(+-)0.3`, and sends the first that gives the same
-bounds and output. If neither does, as for the union of two values in the second form, or if the role cannot use the extension's schema, the value is still rounded.
+(a) `seg` is an opaque type; see ../exactness-text-forms.md.
 
-**Test.** `CasesTest` with `cases/encodings.sql`. `CasesTest.keepsAllDigitsOfASegment` and `SessionEquivalenceTest#matchesPostgres`.
+**Test.** `CasesTest` with `cases/encodings.sql`. `LossyOutputTest.segHasNoOperators` and `SessionEquivalenceTest#matchesPostgres`.
 
 **Cost.** One more stage for such results. Not measured.

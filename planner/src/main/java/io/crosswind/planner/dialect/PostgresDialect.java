@@ -77,7 +77,7 @@ public final class PostgresDialect implements Dialect {
   public String printSourceSql(Relation relation, String source, List<Integer> inputColumnCounts) {
     Statement last = lastStatement;
     if (last != null && last.isTextOf(relation, source, inputColumnCounts)) {
-      return wrapSourceSql(last.sql(), relation);
+      return wrapSourceSql(last.sql(), relation, source);
     }
     var target = new SourceTarget(catalog, source, inputColumnCounts, number -> "$" + number);
     String sql = new RelationPrinter(target).printStatement(relation);
@@ -89,7 +89,7 @@ public final class PostgresDialect implements Dialect {
       }
     }
     lastStatement = new Statement(relation, inputColumnCounts, target, sql);
-    return wrapSourceSql(sql, relation);
+    return wrapSourceSql(sql, relation, source);
   }
 
   @Override
@@ -99,11 +99,12 @@ public final class PostgresDialect implements Dialect {
         new RelationPrinter(
                 new SourceTarget(catalog, source, inputColumnCounts, KeyedScan::formatPlaceholder))
             .printStatement(relation),
-        relation);
+        relation,
+        source);
   }
 
-  private String wrapSourceSql(String sql, Relation relation) {
-    return new ExactText(catalog, null).wrapStatement(sql, listColumnTypes(relation));
+  private String wrapSourceSql(String sql, Relation relation, String source) {
+    return ExactText.createForSource(catalog, source).wrapStatement(sql, listColumnTypes(relation));
   }
 
   private static List<ValueType> listColumnTypes(Relation relation) {

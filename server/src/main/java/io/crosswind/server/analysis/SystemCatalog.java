@@ -14,6 +14,8 @@ import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -40,7 +42,9 @@ public final class SystemCatalog {
         LANGUAGE internal STRICT AS 'pg_get_expr';
       CREATE FUNCTION pg_crosswind.read_datum(bytea, anyelement) RETURNS anyelement
         LANGUAGE internal AS 'textout';
-      REVOKE ALL ON FUNCTION pg_crosswind.print_expression, pg_crosswind.read_datum FROM PUBLIC\
+      CREATE FUNCTION pg_crosswind.read_by_value(bigint, anyelement) RETURNS anyelement
+        LANGUAGE internal AS 'int8up';
+      REVOKE ALL ON FUNCTION pg_crosswind.print_expression, pg_crosswind.read_datum, pg_crosswind.read_by_value FROM PUBLIC\
       """;
 
   /**
@@ -346,15 +350,25 @@ public final class SystemCatalog {
             .omitEmptyStrings()
             .splitToStream(nodeText.substring(nodeText.indexOf('[') + 1, nodeText.indexOf(']')))
             .map(number -> HexFormat.of().toHexDigits((byte) Integer.parseInt(number)))
-            .collect(Collectors.joining("", "\\x", ""));
+            .collect(Collectors.joining());
+    boolean isByValue = nodeText.contains(" :constbyval true ");
+    String datum =
+        isByValue
+            ? Long.toString(
+                ByteBuffer.wrap(HexFormat.of().parseHex(bytes))
+                    .order(ByteOrder.nativeOrder())
+                    .getLong())
+            : "\\x" + bytes;
     String sql =
         exactText.wrapStatement(
-            "SELECT pg_crosswind.read_datum($1, NULL::%s)".formatted(type.name()), List.of(type));
+            "SELECT pg_crosswind.%s($1, NULL::%s)"
+                .formatted(isByValue ? "read_by_value" : "read_datum", type.name()),
+            List.of(type));
     return ownerSession
         .apply(
             List.of(
                 Command.of("SELECT " + CANONICAL_OUTPUT_CALLS).withCaching(),
-                Command.of(sql, bytes)))
+                Command.of(sql, datum)))
         .getLast()
         .getFirstRow()
         .getString(0);

@@ -14,9 +14,12 @@ import java.util.Set;
 
 /** Writes the statements that create imported types and collations in the private PostgreSQL. */
 final class TypeDefinitions {
-  /** PostgreSQL's own extensions that define base types and have no side effects. */
+  /**
+   * PostgreSQL's own extensions that define base types and have no side effects. Some values of
+   * {@code seg} have no text that parses back to them, so that type is opaque.
+   */
   private static final Set<String> SUPPORTED_EXTENSIONS =
-      Set.of("citext", "cube", "hstore", "isn", "ltree", "seg");
+      Set.of("citext", "cube", "hstore", "isn", "ltree");
 
   private TypeDefinitions() {}
 

@@ -44,7 +44,7 @@ record QueryTree(String nodeText, Set<Constant> clockLiterals) {
   private static final Pattern TARGET_ENTRY =
       Pattern.compile(" :relid (\\d+) (?::inh \\w+ )?:relkind \\w :rellockmode 3 ");
   private static final Pattern CONSTANT_BYTES =
-      Pattern.compile(" :consttype (?:14[23]|\\d{5,}) [^{}\\[]*+(\\[[^]]*+)");
+      Pattern.compile(" :consttype (?:14[23]|36[14]5|\\d{5,}) [^{}\\[]*+(\\[[^]]*+)");
   private static final Pattern OPERATOR_FIELD = Pattern.compile(" :opnos? (\\d+|\\([^)]*\\))");
   private static final Pattern FIELD_NAMES =
       Pattern.compile(
@@ -153,7 +153,7 @@ record QueryTree(String nodeText, Set<Constant> clockLiterals) {
   /**
    * Returns what PostgreSQL's deparser may fail to preserve: the operators, because some syntax
    * cannot qualify them, the field names of whole rows, because it renames duplicates, and
-   * constants of xml and imported types, because their output may be lossy.
+   * constants of xml, tsquery and imported types, because their output may be lossy.
    */
   List<String> listResolvedNames() {
     Stream<MatchResult> fieldNames =

@@ -10,6 +10,8 @@ import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.algebra.Volatility;
+import io.crosswind.planner.dialect.ExactText;
+import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryContext;
@@ -19,6 +21,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -47,11 +50,17 @@ final class BinaryColumnRewriter {
   private BinaryColumnRewriter() {}
 
   /** Returns the indexes among {@code binaryColumns} that need the rewrite. */
-  static List<Integer> selectColumns(List<ResultColumn> columns, BitSet binaryColumns) {
+  static List<Integer> selectColumns(
+      List<ResultColumn> columns, BitSet binaryColumns, Catalog catalog) {
     return binaryColumns.stream()
-        .filter(index -> SEND_FUNCTIONS.containsKey(columns.get(index).type().name()))
+        .filter(index -> findSendFunction(columns.get(index), catalog).isPresent())
         .boxed()
         .toList();
+  }
+
+  private static Optional<String> findSendFunction(ResultColumn column, Catalog catalog) {
+    return Optional.ofNullable(SEND_FUNCTIONS.get(column.type().name()))
+        .or(() -> ExactText.createLocal(catalog).findSendFunction(column.type()));
   }
 
   /** Returns false if a record of {@code query} may have a field without a binary format. */
@@ -77,7 +86,7 @@ final class BinaryColumnRewriter {
     List<Assignment> assignments = new ArrayList<>();
     for (int index = 0; index < columns.size(); index++) {
       Variable column = query.relation().columns().get(index);
-      String function = SEND_FUNCTIONS.get(columns.get(index).type().name());
+      String function = findSendFunction(columns.get(index), query.catalog()).orElse(null);
       if (function == null || !columnIndexes.contains(index)) {
         assignments.add(Assignment.ofIdentity(column));
       } else {

@@ -7,6 +7,8 @@ import com.google.common.primitives.Bytes;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.dialect.ExactText;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -38,6 +40,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -77,6 +80,9 @@ public final class LocalEvaluator {
 
   private static final String EPOCH_MICROSECONDS_SQL =
       "SELECT pg_catalog.numeric_mul(EXTRACT(epoch FROM pg_catalog.now()), 1e6)::pg_catalog.int8";
+
+  /** The types xml and tsquery, and their arrays. */
+  private static final Set<Integer> LOSSY_TYPE_OIDS = Set.of(142, 143, 3615, 3645);
 
   private record Assignment(String name, String value, SessionSettings settings) {}
 
@@ -293,8 +299,12 @@ public final class LocalEvaluator {
     List<String> texts = new ArrayList<>();
     for (int start = 0; start < values.size(); start += MAX_COLUMN_COUNT) {
       int end = Math.min(values.size(), start + MAX_COLUMN_COUNT);
+      List<ValueType> types =
+          typeOids.subList(start, end).stream().map(this::findLossyType).toList();
       Command command =
-          Command.of(formatParameterSelect(end - start))
+          Command.of(
+                  ExactText.createLocal(getCatalog())
+                      .wrapStatement(formatParameterSelect(end - start), types))
               .withParameterTypes(typeOids.subList(start, end))
               .withBinaryParameters();
       values.subList(start, end).forEach(command::withParameter);
@@ -302,6 +312,22 @@ public final class LocalEvaluator {
       IntStream.range(0, end - start).forEach(column -> texts.add(row.getString(column)));
     }
     return texts;
+  }
+
+  /** Returns the type {@code oid} if it may need an {@link ExactText}, and otherwise unknown. */
+  private ValueType findLossyType(int oid) {
+    Catalog catalog = getCatalog();
+    ExactText exactText = ExactText.createLocal(catalog);
+    boolean needsName =
+        LOSSY_TYPE_OIDS.contains(oid)
+            || (Integer.compareUnsigned(oid, Session.FIRST_USER_OID) >= 0
+                && catalog.userTypes().stream()
+                    .anyMatch(type -> exactText.hasLossyOutput(ValueType.of(type.name()))));
+    return needsName
+        ? findTypeName(oid)
+            .map(name -> ValueType.of(name.replaceFirst("^pg_catalog\\.", "")))
+            .orElse(Types.UNKNOWN)
+        : Types.UNKNOWN;
   }
 
   /** Returns the binary format of each text value. */

@@ -34,7 +34,7 @@ public final class Session implements AutoCloseable {
       QueryError.ofCancellation("canceling statement due to user request");
 
   static final int TEXT_OID = 25;
-  private static final int FIRST_USER_OID = 16_384;
+  static final int FIRST_USER_OID = 16_384;
   private static final String SQL_STATE_WARNING = "01000";
 
   private final QueryDispatcher dispatcher;
@@ -262,7 +262,8 @@ public final class Session implements AutoCloseable {
                 && !fetch.isMove()
                 && !objects.getPortal(fetch.cursor()).includesText
             ? objects.getPortal(fetch.cursor()).byteaColumns
-            : BinaryColumnRewriter.selectColumns(columns, binaryColumns);
+            : BinaryColumnRewriter.selectColumns(
+                columns, binaryColumns, dispatcher.getEvaluator().getCatalog());
     if (!portal.byteaColumns.stream().allMatch(portal::isBinary)) {
       throw new QueryException(
           SqlState.FEATURE_NOT_SUPPORTED, "cannot fetch the row values of a binary cursor as text");
@@ -519,7 +520,8 @@ public final class Session implements AutoCloseable {
             name,
             new Portal(select, origin.parameterValues, origin.parameters, columns, binaryColumns));
     List<Integer> unparsableColumns =
-        BinaryColumnRewriter.selectColumns(columns, expandFormats(List.of(true), columns));
+        BinaryColumnRewriter.selectColumns(
+            columns, expandFormats(List.of(true), columns), dispatcher.getEvaluator().getCatalog());
     cursor.isCursor = true;
     cursor.includesText =
         !unparsableColumns.isEmpty() && BinaryColumnRewriter.canSendAllTypes(select.getQuery());

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -57,6 +58,16 @@ record TableEditor(
           "ALTER TABLE %1$s ADD CONSTRAINT %1$s CHECK ".formatted("(?:\"[^\"]*+\"|[^\" ])++"));
 
   private static final Pattern NOW_WORD = Pattern.compile("(?i)\\bnow\\b");
+
+  /** The bytes of the constants in a table's definition whose output may be lossy. */
+  private static final String CONSTANTS_SQL =
+      """
+      SELECT coalesce(string_agg(DISTINCT parts[1], ',' ORDER BY parts[1]), '') FROM (
+        SELECT adbin::text FROM pg_attrdef WHERE adrelid = to_regclass($1)
+        UNION ALL SELECT conbin::text FROM pg_constraint WHERE conrelid = to_regclass($1)
+        UNION ALL SELECT concat(indexprs, indpred) FROM pg_index WHERE indrelid = to_regclass($1)) AS trees (tree),
+        regexp_matches(tree, ' :consttype (?:14[23]|36[14]5|[0-9]{5,}) [^{}[]*([[][^]]*)', 'g') AS parts\
+      """;
 
   /** What a statement may do. */
   enum Effect {
@@ -422,6 +433,7 @@ record TableEditor(
         loadTable(
             table, TableEditor::formatValidatedConstraint, WriteParser::markStatementTimestamp));
     Catalog catalog = evaluator.getCatalog();
+    var constantBytes = new AtomicReference<String>();
     TemporaryTable changed =
         evaluator.runAndRollBack(
             likeContext,
@@ -452,6 +464,12 @@ record TableEditor(
                           WriteParser::replaceStatementTimestamp,
                           executions,
                           pipeline);
+              constantBytes.set(
+                  pipeline
+                      .executePipeline(List.of(createConstantsQuery(newName)))
+                      .getFirst()
+                      .getFirstRow()
+                      .getString(0));
               return readTable(
                   TemporaryTableSchema.readSchema(newName, pipeline, catalog),
                   table.onCommit(),
@@ -459,7 +477,7 @@ record TableEditor(
                   pipeline,
                   catalog);
             });
-    checkRestorable(changed);
+    checkRestorable(changed, Objects.requireNonNull(constantBytes.get()));
     checkExpressionCasts(table, UtilityExpressions.listColumnConversions(sql));
     checkCasts(changed, check -> check.checkTable(changed.getSqlName()));
     return changed;
@@ -520,10 +538,25 @@ record TableEditor(
         });
   }
 
-  /** Each later write restores the table alone, so it must not depend on another one. */
-  private void checkRestorable(TemporaryTable table) {
+  private static Command createConstantsQuery(String tableName) {
+    return Command.of(CONSTANTS_SQL, TemporaryTable.formatSqlName(tableName));
+  }
+
+  /**
+   * Each later write restores the table alone from its deparsed definition. So it must not depend
+   * on another one, and its constants must parse back to {@code expectedConstantBytes}.
+   */
+  private void checkRestorable(TemporaryTable table, String expectedConstantBytes) {
+    List<Command> commands = loadTable(table.withRows(ConstantRows.EMPTY));
+    commands.add(createDefinitionSettings());
+    commands.add(createConstantsQuery(table.name()));
     try {
-      executeCommands(loadTable(table.withRows(ConstantRows.EMPTY)));
+      if (!executeCommands(commands).getFirstRow().getString(0).equals(expectedConstantBytes)) {
+        throw new QueryException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "the definition of temporary table \"%s\" has a constant whose output text is another value; write it as a cast from text, such as 'a & (b & c)'::text::tsquery"
+                .formatted(table.name()));
+      }
     } catch (QueryException failure) {
       if (!failure.getError().sqlState().startsWith("42")) {
         throw failure;

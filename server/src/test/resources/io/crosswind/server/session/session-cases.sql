@@ -333,22 +333,21 @@ INSERT INTO t VALUES (current_setting('statement_timeout')), (pg_catalog.current
 UPDATE t SET b = b || current_setting('bytea_output', true)
 TABLE t
 
--- Values with xml or seg keep what their output omits.
+-- Values with xml keep what their output omits.
 SELECT * FROM letters ORDER BY id
-SELECT id, (letter).body::text, (letter).parts[1]::text, (archive[1][3]).body::text, note::text, seg_lower(span), seg_upper(span), seg_upper(spans[1]), seg_lower((archive[0][3]).span) FROM letters WHERE pg_sleep(0) IS NOT NULL ORDER BY id
+SELECT id, (letter).body::text, (letter).parts[1]::text, (archive[1][3]).body::text, note::text, span, spans[1], (archive[0][3]).span FROM letters WHERE pg_sleep(0) IS NOT NULL ORDER BY id
 SELECT id, letter::text, archive::text, span::text, spans::text, concat(note), l FROM letters l WHERE pg_sleep(0) IS NOT NULL ORDER BY id
-SELECT id, letter::text, span::text, span || 'x' FROM letters JOIN orders USING (id) ORDER BY id
-SELECT id FROM letters WHERE span IN ('1 .. 3.1234567', '5(+-)0.3', '10(+-)0.1', '~2.7182818') ORDER BY id
-SELECT ('{"<?xml version=''1.0'' encoding=''UTF-8''?><a/>"}'::xml[])[1]::text, ('("<?xml version=''1.0'' encoding=''UTF-8''?><a/>",,,)'::letter).body::text, seg_upper(('(,,3.1234567,)'::letter).span), '3.1234567'::seg
-CREATE VIEW exact_constants AS SELECT id, '<?xml version="1.0" encoding="UTF-8"?><a/>'::xml::text FROM letters WHERE span = '1 .. 3.1234567'
+SELECT id, letter::text, span::text, span::text || 'x' FROM letters JOIN orders USING (id) ORDER BY id
+SELECT ('{"<?xml version=''1.0'' encoding=''UTF-8''?><a/>"}'::xml[])[1]::text, ('("<?xml version=''1.0'' encoding=''UTF-8''?><a/>",,,)'::letter).body::text
+CREATE VIEW exact_constants AS SELECT id, '<?xml version="1.0" encoding="UTF-8"?><a/>'::xml::text FROM letters WHERE id = 1
 TABLE exact_constants
 
--- A temporary table keeps what the output of xml or seg omits.
+-- A temporary table keeps what the output of xml omits.
 CREATE TEMP TABLE copied AS TABLE letters
 INSERT INTO copied SELECT id + 10, letter, archive, note, span, spans FROM copied
 UPDATE copied SET id = id + 1
 SELECT * FROM copied ORDER BY id
-SELECT id, (letter).body::text, (letter).parts[1]::text, (archive[1][3]).body::text, note::text, seg_lower(span), seg_upper(span), seg_upper(spans[1]), seg_lower((archive[0][3]).span) FROM copied ORDER BY id
+SELECT id, (letter).body::text, (letter).parts[1]::text, (archive[1][3]).body::text, note::text, span, spans[1], (archive[0][3]).span FROM copied ORDER BY id
 CREATE TEMP TABLE documents AS SELECT (letter).parts[1] AS body FROM letters WHERE id = 1
 SELECT body::text FROM documents
 

@@ -66,23 +66,6 @@ class CasesTest {
 
   @Test
   @ExpectedToFail(
-      value = "seg values travel as their output text, which has six digits",
-      withExceptions = AssertionError.class)
-  void keepsAllDigitsOfASegment() {
-    List<CaseFile> files = new ArrayList<>(CaseFile.readFiles(_ -> false));
-    files.add(
-        new CaseFile(
-            "segments",
-            List.of(
-                "-- at a\nCREATE EXTENSION seg; CREATE TABLE spans AS SELECT '1 .. 3.1234567'::seg AS span"),
-            List.of()));
-    try (Fleet fleet = CaseFleet.startFleet(PostgresVersions.SAME, files)) {
-      compareScript(fleet, "SELECT count(*) FROM spans WHERE span = '1 .. 3.1234567';");
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "a view's clock word is not followed through a subquery",
       withExceptions = AssertionError.class)
   void bindsAClockWordThroughASubqueryInAView() {

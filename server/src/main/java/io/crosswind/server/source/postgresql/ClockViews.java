@@ -74,15 +74,24 @@ final class ClockViews {
           .formatted(TEXT_CONSTANT_REGEX);
 
   /**
+   * The constants whose deparsed text may be another value: a tsquery of five or more nodes, an
+   * array of tsquery, and xml with a declaration.
+   */
+  static final String LOSSY_CONSTANT_REGEX =
+      " :consttype (3615 [^[}]*[[] (-?[0-9]+ ){4}(?![0-4] 0 0 0 )|3645 |14[23] [^}]* 60 63 120 109 108 )";
+
+  /**
    * The objects that the definition names, and whether the source role can use each with the view
    * owner's result, which for a relation requires that both may read it. The text of an operator
-   * depends on the search path, and that of a constant of a user-defined type on enum labels.
+   * depends on the search path, and that of a constant of a user-defined type on enum labels. That
+   * of an issn or seg is lossy.
    */
   static final String USED_OBJECTS_SQL =
       """
       SELECT concat(object.identity, CASE WHEN d.refclassid = 'pg_type'::regclass
           THEN (SELECT sum(hashtextextended(enumlabel, oid::bigint)) FROM pg_enum) END) AS identity,
         d.refclassid <> 'pg_operator'::regclass
+        AND (d.refclassid <> 'pg_type'::regclass OR object.identity !~ '[.](issn|seg)([[][]])?$')
         AND coalesce((SELECT has_schema_privilege(oid, 'USAGE') FROM pg_namespace
           WHERE quote_ident(nspname) = object.schema), true)
         AND coalesce((SELECT has_table_privilege(oid, 'SELECT') AND NOT relrowsecurity AND relkind <> 'f'
@@ -112,7 +121,7 @@ final class ClockViews {
         'qualifiedName', c.oid::regclass::text,
         'isLocked', is_locked,
         'definition', CASE WHEN NOT is_locked AND concat(c.reloptions) !~ 'security_barrier'
-          AND r.ev_action::text !~ '%s'
+          AND r.ev_action::text !~ '%s|%s'
           AND NOT EXISTS (SELECT FROM (%s) AS used WHERE NOT is_usable)
           AND NOT EXISTS (SELECT FROM pg_class i JOIN pg_namespace s ON s.oid = i.relnamespace
             WHERE i.oid = ANY (inner_ids)
@@ -126,7 +135,7 @@ final class ClockViews {
             AND refobjid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE mode = 'AccessExclusiveLock'
               AND database = (SELECT oid FROM pg_database WHERE datname = current_database())))) AS is_locked) AS locks\
       """
-          .formatted(CLOCK_NODE_REGEX, UNQUOTED_NODE_REGEX, USED_OBJECTS_SQL);
+          .formatted(CLOCK_NODE_REGEX, UNQUOTED_NODE_REGEX, LOSSY_CONSTANT_REGEX, USED_OBJECTS_SQL);
 
   private static final int MAX_DEPTH = 16;
   private static final int MAX_DEFINITION_LENGTH = 1 << 20;

@@ -308,7 +308,7 @@ final class SchemaQueries {
           SELECT bool_and(proisstrict) IS NOT FALSE
             AND conbin::text !~ '[{](NULLTEST|BOOLEANTEST|DISTINCTEXPR|CASEEXPR|COALESCEEXPR|MINMAXEXPR) ' AS accepts_null,
             bool_and(provolatile = 'i' OR proname ~ '{session_functions}') IS NOT FALSE
-            AND conbin::text !~ '{unquoted_nodes}|[{]SQLVALUEFUNCTION :op (9|1[0-9]) '
+            AND conbin::text !~ '{unquoted_nodes}|{lossy_constants}|[{]SQLVALUEFUNCTION :op (9|1[0-9]) '
             AND pg_get_expr(conbin, 0) !~ '::(reg[a-z]+|money|aclitem)'
             AND NOT EXISTS (SELECT FROM pg_depend d
               WHERE classid = 'pg_constraint'::regclass AND objid = k.oid AND refobjid <> t.oid AND NOT EXISTS (
@@ -316,10 +316,10 @@ final class SchemaQueries {
                   JOIN pg_depend base ON base.refobjid = e.oid AND base.deptype = 'e'
                 WHERE member.classid = d.refclassid AND member.objid = d.refobjid AND member.deptype = 'e'
                   AND base.classid = 'pg_type'::regclass AND base.objid = t.typbasetype
-                  AND extname IN ('citext', 'cube', 'hstore', 'isn', 'ltree', 'seg')
+                  AND extname IN ('citext', 'cube', 'hstore', 'isn', 'ltree')
                   AND extnamespace::regnamespace::text = 'public')) AS is_evaluable_in_write,
             bool_and(provolatile = 'i') IS NOT FALSE AND pg_get_constraintdef(k.oid) !~ 'EXTRACT[(]'
-            AND conbin::text !~ '[{](COERCEVIAIO|SQLVALUEFUNCTION) '
+            AND conbin::text !~ '[{](COERCEVIAIO|SQLVALUEFUNCTION) |{lossy_constants}'
             AND NOT EXISTS (SELECT FROM pg_depend
               WHERE classid = 'pg_constraint'::regclass AND objid = k.oid AND refobjid <> t.oid) AS is_evaluable
           FROM pg_proc WHERE oid = ANY (ARRAY(SELECT match[1]::oid
@@ -327,6 +327,7 @@ final class SchemaQueries {
         WHERE contypid = t.oid AND contype = 'c') AS constraints\
       """
           .replace("{session_functions}", SESSION_FUNCTION_REGEX)
+          .replace("{lossy_constants}", ClockViews.LOSSY_CONSTANT_REGEX)
           .replace("{unquoted_nodes}", ClockViews.UNQUOTED_NODE_REGEX);
 
   /**
