@@ -6,15 +6,13 @@
 
 **Cause.** Constraints and defaults got the query's time, which precedes those three.
 
-**Fix.** If an insert that uses the query's time violates a CHECK constraint, its rows are inserted again with the write's own time, as before clients-71.
-The query does not run again. Unbinding only the constraints would not pass `CHECK (at <= stored_at)` with `stored_at DEFAULT now()`.
+**First fix, deleted.** After a violation, the rows were inserted again with the write's own, later time. That accepted a row that passes only then,
+such as a source's `now()` under `CHECK (at < now())`.
 
-That accepted any row that passes only at the later time, such as `now()` under `CHECK (at < now())`. So `statement_timestamp()` now is the query's
-`now()`, and only the other two cases are inserted again: a table with its source's clock, and `'now'` in `ON CONFLICT`.
+**Fix.** The query, the defaults, the constraints and `'now'` in `ON CONFLICT` all have the transaction's time (../clients-transaction-time.md).
+A source's time is not among the query's rows. So if the query reads a table with its source's clock, the insert fails with 0A000 if its `ON CONFLICT` reads the clock, or if the
+table has a CHECK constraint and its definition reads the clock. Defaults count, because `CHECK (at <= stored_at)` may compare with `stored_at DEFAULT now()`.
 
-What remains: those two statements still have two times. A source's time is not among the query's rows, and only PostgreSQL knows the literal's type.
+**Test.** `TemporaryTableTypesTest.insertSelectAndItsChecksSeeOneTime`, `insertSelectRefusesACheckOfTheClockBesideASourceClock` and `conflictActionHasTheTimeOfItsQuery`.
 
-**Test.** `TemporaryTableTypesTest.insertSelectPassesChecksForTimesReadAfterItsSubmission`, which failed without the fix.
-So did `insertSelectRejectsARowThatPassesItsCheckOnlyAfterTheQuery`. `insertSelectChecksARowAtTheTimeOfItsSourceClock` shows what remains.
-
-**Cost.** Such an insert runs twice in the private PostgreSQL. Not measured.
+**Cost.** One more analysis for each `'now'` literal of a write. Not measured.

@@ -9,8 +9,9 @@
 **Fix.** On a later day, `RelativeDays` first replaces each word with the submission's date. It asks PostgreSQL which words are dates: misspelled, only
 those give 22007. So the same word in a text value stays. An independent test of the fix found that `'now'::date` moved too (history-55).
 
-**Limit.** A word that is split over a continued string, or spelled with escapes, is not found. For casts of a text value, see bug-clients-64.md.
+The search reads each string's decoded value, so escapes and continued strings hide no word. The lexer does not decode `U&'...'`,
+so such a string with an escape fails with 40001 on a later day. For casts of a text value, see bug-clients-64.md.
 
-**Test.** `ViewRecoveryTest.takeoverAfterMidnightKeepsRelativeDays`, which failed without the fix.
+**Test.** `ViewRecoveryTest.takeoverAfterMidnightKeepsRelativeDays`, which failed without the fix, and `RelativeDaysTest`.
 
 **Cost.** One more analysis for each such word, only across midnight. Not measured.

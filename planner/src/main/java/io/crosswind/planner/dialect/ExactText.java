@@ -42,22 +42,23 @@ public record ExactText(Catalog catalog, @Nullable String isnSchema) {
    */
   private static String formatTsquery(String value) {
     return """
-      CASE WHEN pg_catalog.int4lt(pg_catalog.numnode(%1$s), 5) THEN %1$s::pg_catalog.text \
-      WHEN pg_catalog.byteaeq(pg_catalog.tsquerysend(%1$s), pg_catalog.tsquerysend(%1$s::pg_catalog.text::pg_catalog.tsquery)) \
-      THEN %1$s::pg_catalog.text ELSE (WITH RECURSIVE postfix (nodes, operands, stack) AS (SELECT \
-      ARRAY(SELECT parts[1] FROM pg_catalog.regexp_matches(pg_catalog.encode(pg_catalog.substr(pg_catalog.tsquerysend(%1$s), 5), 'hex'), \
-      '01....(?:[^0].|0[^0])*00|0204....|020[1-3]', 'g') WITH ORDINALITY matches (parts, number) ORDER BY number DESC), \
-      ARRAY(SELECT parts[1] FROM pg_catalog.regexp_matches(%1$s::pg_catalog.text, '(?:''[^'']*'')+(?::[*ABCD]+)?', 'g') matches (parts)), \
-      '{}'::pg_catalog.text[] \
-      UNION ALL SELECT nodes[2:], CASE WHEN pg_catalog.starts_with(nodes[1], '01') THEN operands[2:] ELSE operands END, \
-      CASE WHEN pg_catalog.starts_with(nodes[1], '01') THEN pg_catalog.array_prepend(operands[1], stack) \
-      WHEN pg_catalog.starts_with(nodes[1], '0201') THEN pg_catalog.array_prepend(pg_catalog.concat('!', stack[1]), stack[2:]) \
-      ELSE pg_catalog.array_prepend(pg_catalog.concat('(', stack[2], \
-      CASE WHEN pg_catalog.starts_with(nodes[1], '0202') THEN ' & ' WHEN pg_catalog.starts_with(nodes[1], '0203') THEN ' | ' \
-      ELSE pg_catalog.concat(' <', pg_catalog.concat('x', pg_catalog.right(nodes[1], 4))::bit(16)::integer, '> ') END, \
-      stack[1], ')'), stack[3:]) END \
-      FROM postfix WHERE nodes[1] IS NOT NULL) SELECT stack[1] FROM postfix WHERE nodes[1] IS NULL) END\
-      """.formatted(value);
+    CASE WHEN pg_catalog.int4lt(pg_catalog.numnode(%1$s), 5) THEN %1$s::pg_catalog.text \
+    WHEN pg_catalog.byteaeq(pg_catalog.tsquerysend(%1$s), pg_catalog.tsquerysend(%1$s::pg_catalog.text::pg_catalog.tsquery)) \
+    THEN %1$s::pg_catalog.text ELSE (WITH RECURSIVE postfix (nodes, operands, stack) AS (SELECT \
+    ARRAY(SELECT parts[1] FROM pg_catalog.regexp_matches(pg_catalog.encode(pg_catalog.substr(pg_catalog.tsquerysend(%1$s), 5), 'hex'), \
+    '01....(?:[^0].|0[^0])*00|0204....|020[1-3]', 'g') WITH ORDINALITY matches (parts, number) ORDER BY number DESC), \
+    ARRAY(SELECT parts[1] FROM pg_catalog.regexp_matches(%1$s::pg_catalog.text, '(?:''[^'']*'')+(?::[*ABCD]+)?', 'g') matches (parts)), \
+    '{}'::pg_catalog.text[] \
+    UNION ALL SELECT nodes[2:], CASE WHEN pg_catalog.starts_with(nodes[1], '01') THEN operands[2:] ELSE operands END, \
+    CASE WHEN pg_catalog.starts_with(nodes[1], '01') THEN pg_catalog.array_prepend(operands[1], stack) \
+    WHEN pg_catalog.starts_with(nodes[1], '0201') THEN pg_catalog.array_prepend(pg_catalog.concat('!', stack[1]), stack[2:]) \
+    ELSE pg_catalog.array_prepend(pg_catalog.concat('(', stack[2], \
+    CASE WHEN pg_catalog.starts_with(nodes[1], '0202') THEN ' & ' WHEN pg_catalog.starts_with(nodes[1], '0203') THEN ' | ' \
+    ELSE pg_catalog.concat(' <', pg_catalog.concat('x', pg_catalog.right(nodes[1], 4))::bit(16)::integer, '> ') END, \
+    stack[1], ')'), stack[3:]) END \
+    FROM postfix WHERE nodes[1] IS NOT NULL) SELECT stack[1] FROM postfix WHERE nodes[1] IS NULL) END\
+    """
+        .formatted(value);
   }
 
   /** {@code elementText} reads the column {@code element} of {@code alias}. */

@@ -2,10 +2,10 @@ package io.crosswind.planner.request;
 
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.QueryClock;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TimeZoneAgreement;
 import io.crosswind.planner.schema.ValueType;
-import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param relation the analyzed query, whose scans are not yet bound to partitions
  * @param nextVariableId above the ID of every variable in {@code relation}
- * @param now the value of {@code now()} at every site
+ * @param clock the times at every site
  */
 public record PlanningRequest(
     Relation relation,
@@ -22,7 +22,7 @@ public record PlanningRequest(
     List<Parameter> parameters,
     List<ValueType> resultTypes,
     SessionSettings settings,
-    Instant now,
+    QueryClock clock,
     PlannerOptions options,
     Catalog catalog,
     TimeZoneAgreement timeZones) {
@@ -36,7 +36,7 @@ public record PlanningRequest(
         parameters,
         resultTypes,
         settings,
-        now,
+        clock,
         options,
         newCatalog,
         timeZones);

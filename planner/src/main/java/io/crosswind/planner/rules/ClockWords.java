@@ -151,13 +151,15 @@ final class ClockWords {
         return true;
       }
     }
-    return node instanceof Variable || node instanceof Scalar.Subquery;
+    return node instanceof Variable
+        || node instanceof Scalar.Subquery
+        || node instanceof Scalar.Parameter;
   }
 
   /** Returns an expression that a source can evaluate, if {@code word} is a single word. */
   private static Optional<Scalar> createPortableValue(String word, Constant now, ValueType type) {
     if (QueryBinder.isClockParameter(word, type)) {
-      return Optional.of(QueryBinder.castTime(now, type));
+      return Optional.of(ClockBinder.castTime(now, type));
     }
     Integer dayOffset = DAY_OFFSETS.get(word.strip().toLowerCase(Locale.ROOT));
     if (dayOffset == null || !type.name().matches("date|timestamp with(out)? time zone")) {
@@ -165,9 +167,9 @@ final class ClockWords {
     }
     List<Scalar> operands =
         List.of(
-            QueryBinder.castTime(now, Types.DATE),
+            ClockBinder.castTime(now, Types.DATE),
             new Constant(dayOffset.toString(), Types.INTEGER));
-    return Optional.of(QueryBinder.castTime(new Call(ADD_DAYS, operands, Types.DATE), type));
+    return Optional.of(ClockBinder.castTime(new Call(ADD_DAYS, operands, Types.DATE), type));
   }
 
   private void collectWordVariables(Relation operator) {
@@ -260,7 +262,7 @@ final class ClockWords {
         formatReplacement("(?)::text COLLATE \"C\"", "now", QueryClock.formatLiteralSql("?"));
     if (hasDate) {
       for (Map.Entry<String, Integer> day : new TreeMap<>(DAY_OFFSETS).entrySet()) {
-        operands.add(QueryBinder.castTime(now, Types.DATE));
+        operands.add(ClockBinder.castTime(now, Types.DATE));
         // PostgreSQL rejects a date with hyphens after a time of day.
         sql =
             formatReplacement(

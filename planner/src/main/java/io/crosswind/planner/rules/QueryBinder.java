@@ -10,14 +10,12 @@ import io.crosswind.planner.algebra.Relation.Scan;
 import io.crosswind.planner.algebra.Relation.Values;
 import io.crosswind.planner.algebra.Relation.With;
 import io.crosswind.planner.algebra.Relations;
-import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Call;
 import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Parameter;
 import io.crosswind.planner.algebra.Scalar.Subquery;
 import io.crosswind.planner.algebra.Scalar.SubqueryKind;
-import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.algebra.Volatility;
 import io.crosswind.planner.error.QueryException;
@@ -26,16 +24,11 @@ import io.crosswind.planner.request.PlanningRequest;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableTraits;
 import io.crosswind.planner.schema.ValueType;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -47,26 +40,9 @@ public final class QueryBinder {
   /** A parameter whose copies would be longer in total is read from a common table. */
   private static final int MAX_REPEATED_CHARACTER_COUNT = 4 << 20;
 
-  private static final DateTimeFormatter TIMESTAMP_FORMAT =
-      new DateTimeFormatterBuilder()
-          .appendPattern("uuuu-MM-dd HH:mm:ss")
-          .appendFraction(ChronoField.MICRO_OF_SECOND, 0, 6, true)
-          .appendLiteral("+00")
-          .toFormatter(Locale.ROOT)
-          .withZone(ZoneOffset.UTC);
-  private static final Set<String> NOW_FUNCTIONS =
-      Set.of("now", "transaction_timestamp", "statement_timestamp");
-  private static final Map<String, String> CLOCK_CAST_FUNCTIONS =
-      Map.of(
-          "date", "date",
-          "time without time zone", "time",
-          "time with time zone", "timetz",
-          "timestamp without time zone", "timestamp",
-          "timestamp with time zone", "timestamptz");
-
   private final PlanningRequest request;
   private final VariableAllocator allocator;
-  private final Constant now;
+  private final ClockBinder clock;
   private final Map<Parameter, Integer> sharedTableIds = new LinkedHashMap<>();
 
   /** The subqueries that read a shared parameter. */
@@ -75,12 +51,12 @@ public final class QueryBinder {
   /** One element for each scan of a table that reads the clock of its statement at a source. */
   private final List<TableName> sourceClockTables = new ArrayList<>();
 
-  private boolean readsQueryClock;
+  private boolean readsClockView;
 
   private QueryBinder(PlanningRequest request, VariableAllocator allocator) {
     this.request = request;
     this.allocator = allocator;
-    now = new Constant(TIMESTAMP_FORMAT.format(request.now()), Types.TIMESTAMPTZ);
+    clock = new ClockBinder(request.clock());
   }
 
   public static Relation bindQuery(PlanningRequest request, VariableAllocator allocator) {
@@ -94,7 +70,7 @@ public final class QueryBinder {
     // With a source's clock, any cast of stored text would count as a second clock.
     relation =
         ClockWords.rewriteCasts(
-            relation, allocator, binder::readClock, binder.sourceClockTables.isEmpty());
+            relation, allocator, binder.clock::readClock, binder.sourceClockTables.isEmpty());
     binder.checkClocks();
     for (Map.Entry<Parameter, Integer> shared : binder.sharedTableIds.entrySet()) {
       Scalar value = binder.bindParameter(shared.getKey());
@@ -107,24 +83,21 @@ public final class QueryBinder {
 
   /** Returns whether a parameter's text stands for the query's {@code now()}. */
   public static boolean isClockParameter(String text, ValueType type) {
-    return CLOCK_CAST_FUNCTIONS.containsKey(type.name()) && text.strip().equalsIgnoreCase("now");
+    return ClockBinder.isClockType(type) && text.strip().equalsIgnoreCase("now");
   }
 
   /** Refuses a query that would see two values of {@code now()}. */
   private void checkClocks() {
     for (TableName table : sourceClockTables) {
-      if (readsQueryClock || Collections.frequency(sourceClockTables, table) > 1) {
+      if (clock.hasReadClock()
+          || readsClockView
+          || Collections.frequency(sourceClockTables, table) > 1) {
         throw new QueryException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "%s reads its source's now() in a function, or in a view that has security_barrier or whose tables the source role cannot read, so the query would see two times; read it once, in a WITH query, and write the query's own time as a constant"
                 .formatted(table.name()));
       }
     }
-  }
-
-  private Constant readClock() {
-    readsQueryClock = true;
-    return now;
   }
 
   private void findSharedParameters() {
@@ -159,15 +132,7 @@ public final class QueryBinder {
       }
       case Call call when isFunctionOfSharedValue(call) -> evaluateOnce(call);
       case Parameter parameter -> bindParameter(parameter);
-      case Call(var routine, var arguments, var type) when routine.schema() == null -> {
-        if (NOW_FUNCTIONS.contains(routine.name())) {
-          yield readClock();
-        }
-        yield routine.name().equals("age") && arguments.size() == 1 && type.equals(Types.INTERVAL)
-            ? bindAge(arguments.getFirst())
-            : node;
-      }
-      default -> node;
+      default -> clock.bindCall(node);
     };
   }
 
@@ -205,33 +170,8 @@ public final class QueryBinder {
   private Scalar bindParameter(Parameter parameter) {
     String text = findText(parameter);
     return text != null && isClockParameter(text, parameter.type())
-        ? castTime(readClock(), parameter.type())
+        ? ClockBinder.castTime(clock.readClock(), parameter.type())
         : new Constant(text, parameter.type());
-  }
-
-  /** With one argument, {@code age} counts from today's midnight. */
-  private Scalar bindAge(Scalar operand) {
-    ValueType type = Types.removeModifier(operand.type());
-    var age =
-        new Routine(
-            Routine.Syntax.FUNCTION,
-            "age",
-            "age",
-            List.of(type.name(), type.name()),
-            Volatility.STABLE,
-            true);
-    return new Call(
-        age, List.of(castTime(castTime(readClock(), Types.DATE), type), operand), Types.INTERVAL);
-  }
-
-  static Scalar castTime(Scalar operand, ValueType type) {
-    String function = requireNonNull(CLOCK_CAST_FUNCTIONS.get(type.name()));
-    return type.equals(operand.type())
-        ? operand
-        : new Call(
-            Routine.ofCast(function, operand.type().name(), Volatility.STABLE),
-            List.of(operand),
-            type);
   }
 
   private Relation bindScan(Relation operator) {
@@ -246,7 +186,7 @@ public final class QueryBinder {
     if (readsSourceClock) {
       sourceClockTables.add(scan.table());
     } else if (partitions.stream().anyMatch(each -> each.clockDefinition() != null)) {
-      readsQueryClock = true;
+      readsClockView = true;
     }
     return new Scan(
         scan.table(),

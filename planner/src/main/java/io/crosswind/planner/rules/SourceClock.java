@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.algebra.Relation.Scan;
 import io.crosswind.planner.algebra.Relations;
-import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.schema.LogicalTable.Partition;
 import java.util.List;
 import java.util.Optional;
@@ -34,16 +33,10 @@ public final class SourceClock {
             /* isConstantPerGroup= */ true,
             /* isStrict= */ false);
     return ComputedColumns.moveToScans(
-        query, scalar -> Optional.of(clock).filter(_ -> isClockCall(scalar)));
+        query, scalar -> Optional.of(clock).filter(_ -> ClockBinder.isNowCall(scalar)));
   }
 
   private static List<Partition> listPartitions(CatalogQuery query, Scan scan) {
     return requireNonNull(query.catalog().tables().get(scan.table())).partitions();
-  }
-
-  private static boolean isClockCall(Scalar scalar) {
-    return scalar instanceof Scalar.Call(var routine, _, _)
-        && routine.schema() == null
-        && routine.name().matches("now|transaction_timestamp");
   }
 }

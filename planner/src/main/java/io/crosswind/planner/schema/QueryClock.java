@@ -12,10 +12,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Gives source views the query's {@code now()}. Each statement at a source is a transaction of its
- * own, so a view would otherwise see another time in each.
+ * The times that a query sees at every site. It also gives them to deparsed definitions: each
+ * statement at a source is a transaction of its own, so a view would otherwise see another time in
+ * each.
+ *
+ * @param transactionTime the value of {@code now()}
+ * @param statementTime the value of {@code statement_timestamp()}
  */
-public final class QueryClock {
+public record QueryClock(Instant transactionTime, Instant statementTime) {
   /** A clock call or quoted text in a deparsed definition. */
   private static final Pattern CLOCK_CALL =
       Pattern.compile(
@@ -32,12 +36,20 @@ public final class QueryClock {
           "LOCALTIME", "time",
           "LOCALTIMESTAMP", "timestamp");
 
-  private QueryClock() {}
+  /** Returns the clock of a query that is a transaction of its own. */
+  public static QueryClock of(Instant time) {
+    return new QueryClock(time, time);
+  }
+
+  /** Returns whether a deparsed {@code definition} reads the clock. */
+  public static boolean hasClockCall(String definition) {
+    return !of(Instant.EPOCH).bindDefinition(definition).equals(definition);
+  }
 
   /**
-   * Returns {@code catalog} with {@code now} in the definitions of the views behind {@code names}.
+   * Returns {@code catalog} with these times in the definitions of the views behind {@code names}.
    */
-  public static Catalog bindViews(Catalog catalog, Set<TableName> names, Instant now) {
+  public Catalog bindViews(Catalog catalog, Set<TableName> names) {
     Map<TableName, LogicalTable> tables = null;
     for (TableName name : names) {
       LogicalTable table = catalog.tables().get(name);
@@ -53,29 +65,29 @@ public final class QueryClock {
                 table.primaryKey(),
                 table.partitionColumn(),
                 table.partitions().stream()
-                    .map(each -> new Partition(bindView(each.table(), now), each.values()))
+                    .map(each -> new Partition(bindView(each.table()), each.values()))
                     .toList(),
-                table.copies().stream().map(copy -> bindView(copy, now)).toList()));
+                table.copies().stream().map(this::bindView).toList()));
       }
     }
     return tables == null ? catalog : catalog.withTables(tables);
   }
 
-  private static SourceTable bindView(SourceTable table, Instant now) {
+  private SourceTable bindView(SourceTable table) {
     String definition = table.traits().clockDefinition();
     if (definition == null) {
       return table;
     }
-    return table.withClockDefinition(bindDefinition(definition, now));
+    return table.withClockDefinition(bindDefinition(definition));
   }
 
-  /** Returns a view's {@code definition} with {@code now} in place of each clock call. */
-  public static String bindDefinition(String definition, Instant now) {
+  /** Returns a view's {@code definition} with a constant in place of each clock call. */
+  public String bindDefinition(String definition) {
     String sql =
         CLOCK_CALL
             .matcher(definition)
-            .replaceAll(match -> Matcher.quoteReplacement(formatValue(match, now)));
-    return ClockWordCasts.bindCasts(sql, formatInstant(now));
+            .replaceAll(match -> Matcher.quoteReplacement(formatValue(match)));
+    return ClockWordCasts.bindCasts(sql, formatInstant(transactionTime));
   }
 
   /**
@@ -93,8 +105,10 @@ public final class QueryClock {
   }
 
   /** CAST, unlike {@code ::}, is also valid where the call was a FROM item. */
-  private static String formatValue(MatchResult match, Instant now) {
-    String instant = formatInstant(now);
+  private String formatValue(MatchResult match) {
+    String instant =
+        formatInstant(
+            "statement_timestamp".equals(match.group(1)) ? statementTime : transactionTime);
     if (match.group(4) != null) {
       String date = "CAST(%s AS pg_catalog.date)".formatted(instant);
       return switch (match.group(4).toLowerCase(Locale.ROOT)) {

@@ -25,7 +25,7 @@ public final class QueryPlanner {
             request.parameters(),
             request.resultTypes(),
             request.settings(),
-            request.now(),
+            request.clock(),
             request.options(),
             query.catalog(),
             request.timeZones()),

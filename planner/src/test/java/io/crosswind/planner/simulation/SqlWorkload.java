@@ -24,6 +24,7 @@ import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.ColumnStatistics;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.QueryClock;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
@@ -189,7 +190,7 @@ final class SqlWorkload {
             List.of(),
             query.columns().stream().map(Variable::type).toList(),
             SessionSettings.createDefault("UTC"),
-            Instant.EPOCH,
+            QueryClock.of(Instant.EPOCH),
             PlannerOptions.DEFAULT,
             CATALOG,
             TimeZoneAgreement.ALWAYS));

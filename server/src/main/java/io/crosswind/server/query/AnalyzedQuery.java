@@ -58,10 +58,14 @@ public record AnalyzedQuery(
 
   /** {@code newRelation} must define no new variable. */
   public AnalyzedQuery withRelation(Relation newRelation) {
+    return withRelation(newRelation, nextVariableId);
+  }
+
+  public AnalyzedQuery withRelation(Relation newRelation, int newNextVariableId) {
     return new AnalyzedQuery(
         sql,
         newRelation,
-        nextVariableId,
+        newNextVariableId,
         columns,
         parameterTypeOids,
         parameterTypes,

@@ -1,7 +1,9 @@
 package io.crosswind.server.query;
 
 import io.crosswind.planner.request.PlannerOptions;
+import io.crosswind.planner.schema.QueryClock;
 import io.crosswind.planner.schema.SessionSettings;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param receivedNanos {@code System.nanoTime()} when the request arrived; estimated and actual
  *     time count from it
  * @param context what another analysis needs to resolve {@code sql} as the first did
+ * @param clock the times of the client's session; null to use the time of the submission
  */
 public record ClientQuery(
     String user,
@@ -26,7 +29,33 @@ public record ClientQuery(
     long timeoutMillis,
     List<String> skippedSources,
     long receivedNanos,
-    QueryContext context) {
+    QueryContext context,
+    @Nullable QueryClock clock) {
+  public ClientQuery(
+      String user,
+      String sql,
+      List<Integer> parameterTypeOids,
+      List<@Nullable String> parameterValues,
+      SessionSettings settings,
+      PlannerOptions options,
+      long timeoutMillis,
+      List<String> skippedSources,
+      long receivedNanos,
+      QueryContext context) {
+    this(
+        user,
+        sql,
+        parameterTypeOids,
+        parameterValues,
+        settings,
+        options,
+        timeoutMillis,
+        skippedSources,
+        receivedNanos,
+        context,
+        null);
+  }
+
   public ClientQuery(
       String user,
       String sql,
@@ -50,6 +79,26 @@ public record ClientQuery(
         QueryContext.EMPTY);
   }
 
+  /** Returns the times that the query sees. Timeouts and reports use {@code submissionTime}. */
+  public QueryClock getClock(Instant submissionTime) {
+    return clock == null ? QueryClock.of(submissionTime) : clock;
+  }
+
+  public ClientQuery withClock(QueryClock newClock) {
+    return new ClientQuery(
+        user,
+        sql,
+        parameterTypeOids,
+        parameterValues,
+        settings,
+        options,
+        timeoutMillis,
+        skippedSources,
+        receivedNanos,
+        context,
+        newClock);
+  }
+
   public ClientQuery withOptions(PlannerOptions newOptions) {
     return new ClientQuery(
         user,
@@ -61,7 +110,8 @@ public record ClientQuery(
         timeoutMillis,
         skippedSources,
         receivedNanos,
-        context);
+        context,
+        clock);
   }
 
   public ClientQuery withContext(QueryContext newContext) {
@@ -75,7 +125,8 @@ public record ClientQuery(
         timeoutMillis,
         skippedSources,
         receivedNanos,
-        newContext);
+        newContext,
+        clock);
   }
 
   public ClientQuery withSkippedSources(List<String> sources) {
@@ -89,6 +140,7 @@ public record ClientQuery(
         timeoutMillis,
         sources,
         receivedNanos,
-        context);
+        context,
+        clock);
   }
 }

@@ -38,7 +38,7 @@ record InlinedViews(List<String> definitions, boolean hasUnknownView) {
     String remainingSql = BOUND_INSTANT.matcher(stageSql).replaceAll(Instant.EPOCH.toString());
     List<String> definitions = new ArrayList<>();
     for (String definition : listDefinitions(report, server, catalog)) {
-      String subquery = "(" + QueryClock.bindDefinition(definition, Instant.EPOCH) + ")";
+      String subquery = "(" + QueryClock.of(Instant.EPOCH).bindDefinition(definition) + ")";
       if (remainingSql.contains(subquery)) {
         definitions.add(definition);
         remainingSql = remainingSql.replace(subquery, "");

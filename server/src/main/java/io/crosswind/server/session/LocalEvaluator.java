@@ -4,16 +4,16 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
-import io.crosswind.planner.algebra.Relations;
-import io.crosswind.planner.algebra.Routine;
-import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.dialect.ExactText;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.rules.ClockBinder;
 import io.crosswind.planner.rules.SourceCasts;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.QueryClock;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.ValueType;
@@ -32,8 +32,6 @@ import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryRequest;
 import java.nio.charset.StandardCharsets;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -41,7 +39,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -78,9 +75,6 @@ public final class LocalEvaluator {
 
   private static final int BINARY_PART_BYTE_COUNT = 8 << 20;
 
-  private static final String EPOCH_MICROSECONDS_SQL =
-      "SELECT pg_catalog.numeric_mul(EXTRACT(epoch FROM pg_catalog.now()), 1e6)::pg_catalog.int8";
-
   /** The types xml and tsquery, and their arrays. */
   private static final Set<Integer> LOSSY_TYPE_OIDS = Set.of(142, 143, 3615, 3645);
 
@@ -109,10 +103,12 @@ public final class LocalEvaluator {
         readsCatalog
             ? database.replaceTransientOids(request.query(), request.parameterValues())
             : request.query();
-    if (request.origin().context().isTableInput()) {
+    QueryClock clock = request.origin().clock();
+    if (clock != null) {
+      var allocator = new VariableAllocator(query.nextVariableId());
       query =
           query.withRelation(
-              Relations.rewriteScalars(query.relation(), LocalEvaluator::replaceStatementTime));
+              ClockBinder.bindQuery(query.relation(), allocator, clock), allocator.getNextId());
     }
     Spool spool = spoolFactory.createSpool(request.user());
     Command command =
@@ -122,14 +118,6 @@ public final class LocalEvaluator {
               checkResultSize(spool.getByteCount(), MAX_RESULT_BYTE_COUNT);
               spool.append(batch);
             });
-    var queryTime = new AtomicReference<Instant>();
-    if (request.origin().context().isTableInput()) {
-      command.withCommandBeforeExecution(
-          Command.of(EPOCH_MICROSECONDS_SQL)
-              .withResultListener(result ->
-                  queryTime.set(
-                      Instant.EPOCH.plus(result.getFirstRow().getLong(0), ChronoUnit.MICROS))));
-    }
     Map<String, String> parameters = LocalSettings.toParameters(request.settings());
     QueryContext context = readsCatalog ? request.origin().context() : QueryContext.EMPTY;
     Thread.startVirtualThread(() -> {
@@ -148,27 +136,14 @@ public final class LocalEvaluator {
       }
     });
     return new RowStream(
-            spool.openReader(cancellation),
-            cancellation,
-            () -> {
-              if (!spool.isFinished()) {
-                cancellation.cancel(Session.CANCELLED_BY_USER);
-              }
-              spool.close();
-            })
-        .withQueryTime(queryTime::get);
-  }
-
-  /** A write gives its defaults and constraints the query's {@code now()} for both functions. */
-  private static Scalar replaceStatementTime(Scalar node) {
-    return node instanceof Scalar.Call(var routine, var arguments, var type)
-            && routine.schema() == null
-            && routine.name().equals("statement_timestamp")
-        ? new Scalar.Call(
-            new Routine(routine.syntax(), "now", "now", List.of(), routine.volatility(), true),
-            arguments,
-            type)
-        : node;
+        spool.openReader(cancellation),
+        cancellation,
+        () -> {
+          if (!spool.isFinished()) {
+            cancellation.cancel(Session.CANCELLED_BY_USER);
+          }
+          spool.close();
+        });
   }
 
   /** Runs a small query that reads no source, and returns each column as an array literal. */

@@ -1,5 +1,6 @@
 package io.crosswind.server.session;
 
+import io.crosswind.planner.schema.QueryClock;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.query.ResultColumn;
 import java.util.BitSet;
@@ -11,6 +12,7 @@ public final class Portal {
   PreparedStatement prepared;
   final List<@Nullable String> parameterValues;
   final SessionParameters parameters;
+  final QueryClock clock;
   private final List<ResultColumn> columns;
   private final BitSet binaryColumns;
   @Nullable RowStream rows;
@@ -49,11 +51,13 @@ public final class Portal {
       PreparedStatement prepared,
       List<@Nullable String> parameterValues,
       SessionParameters parameters,
+      QueryClock clock,
       List<ResultColumn> columns,
       BitSet binaryColumns) {
     this.prepared = prepared;
     this.parameterValues = parameterValues;
     this.parameters = parameters;
+    this.clock = clock;
     this.columns = columns;
     this.binaryColumns = binaryColumns;
   }

@@ -23,7 +23,6 @@ import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.security.Client;
 import io.crosswind.server.security.User;
 import io.crosswind.server.telemetry.ClusterStatus;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -281,11 +280,7 @@ public final class QueryDispatcher {
               "%s actual_ms=%d plan_switches=%d"
                   .formatted(estimate, report.actualMs(), report.switches().size()));
         };
-    var rows = new RowStream(running, cancellation, running::close, endListener);
-    // A client's portal outlives its query, and must not retain that query's catalog.
-    return request.origin().context().isTableInput()
-        ? rows.withQueryTime(() -> Instant.ofEpochMilli(running.getReport().submittedEpochMs()))
-        : rows;
+    return new RowStream(running, cancellation, running::close, endListener);
   }
 
   List<String> explainQuery(

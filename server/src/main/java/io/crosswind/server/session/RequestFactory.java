@@ -328,7 +328,12 @@ final class RequestFactory {
   }
 
   QueryRequest rebuildRequest(ClientQuery origin, Instant submissionTime) {
-    var days = new RelativeDays(database, origin.settings(), submissionTime);
+    var days =
+        new RelativeDays(
+            database,
+            origin.settings(),
+            origin.getClock(submissionTime).transactionTime(),
+            /* replacesNow= */ false);
     Function<String, AnalyzedQuery> analysis =
         sql -> analyzeAgain(origin, sql, origin.parameterTypeOids());
     AnalyzedQuery query =

@@ -7,14 +7,12 @@ import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.Timeouts;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a running query, read in slices by one thread. Closing it cancels the query. */
@@ -34,7 +32,6 @@ final class RowStream implements AutoCloseable {
   private int nextRow;
   private boolean isClosed;
   private boolean hasTransferredRows;
-  private Supplier<@Nullable Instant> queryTime = () -> null;
 
   RowStream(BatchSource source, CancellationToken cancellation, Runnable closeAction) {
     this(source, cancellation, closeAction, () -> {});
@@ -123,17 +120,6 @@ final class RowStream implements AutoCloseable {
   static CancellationToken.Registration forwardCancellation(
       CancellationToken request, CancellationToken query) {
     return request.onCancel(() -> query.cancel(Objects.requireNonNull(request.getReason())));
-  }
-
-  /** Modifies and returns this stream. */
-  RowStream withQueryTime(Supplier<@Nullable Instant> timeSupplier) {
-    queryTime = timeSupplier;
-    return this;
-  }
-
-  /** Returns the {@code now()} of a temporary table's input query that has sent all its rows. */
-  Instant getQueryTime() {
-    return Objects.requireNonNull(queryTime.get());
   }
 
   boolean hasTransferredRows() {

@@ -3,6 +3,7 @@ package io.crosswind.server.session;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.QueryClock;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -81,6 +82,7 @@ public final class Session implements AutoCloseable {
                     dispatcher.getEvaluator(),
                     client.userName(),
                     getParameters(),
+                    transaction.getClock().getTimes(),
                     request,
                     transaction::advanceSequences),
             () -> dispatcher.installLatestViews(getParameters(), request),
@@ -168,6 +170,7 @@ public final class Session implements AutoCloseable {
         withQuery,
         parameterTypeOids,
         getParameters(),
+        transaction.getClock().getTimes(),
         transaction.createContext(
             withQuery.query().sql(), statement instanceof Statement.InsertQuery));
   }
@@ -176,13 +179,30 @@ public final class Session implements AutoCloseable {
       Statement.WithQuery statement,
       List<Integer> parameterTypeOids,
       SessionParameters parameters,
+      QueryClock clock,
       QueryContext context) {
     Function<SqlFragment, AnalyzedQuery> analysis =
         text ->
             dispatcher
                 .getRequests()
                 .analyzeQuery(client, text, parameterTypeOids, parameters, context, request);
-    AnalyzedQuery query = analysis.apply(statement.query());
+    SqlFragment queryText = statement.query();
+    // The analysis of a transaction's first statement has its date.
+    if (!clock.transactionTime().equals(clock.statementTime())) {
+      int offset = queryText.characterOffset();
+      var days =
+          new RelativeDays(
+              dispatcher.getEvaluator().getDatabase(),
+              parameters.toSettings(),
+              clock.transactionTime(),
+              /* replacesNow= */ false);
+      queryText =
+          new SqlFragment(
+              days.replaceInSql(
+                  queryText.sql(), sql -> analysis.apply(new SqlFragment(sql, offset))),
+              offset);
+    }
+    AnalyzedQuery query = analysis.apply(queryText);
     if (statement instanceof Statement.Copy copy) {
       SqlFragment text = CopyParser.resolveQuery(copy, query, transaction.getTables());
       query = text.equals(copy.query()) ? query : analysis.apply(text);
@@ -251,7 +271,14 @@ public final class Session implements AutoCloseable {
       allValues.addAll(transaction.getTables().formatArrays(prepared.getQuery().temporaryTables()));
     }
     BitSet binaryColumns = expandFormats(formats, columns);
-    var portal = new Portal(prepared, allValues, parameters, columns, binaryColumns);
+    var portal =
+        new Portal(
+            prepared,
+            allValues,
+            parameters,
+            transaction.getClock().getTimes(),
+            columns,
+            binaryColumns);
     portal.forwardsRowText =
         IntStream.range(0, columns.size())
             .filter(portal::isBinary)
@@ -326,7 +353,7 @@ public final class Session implements AutoCloseable {
               Optional.of(viewWriter.executeWrite(write, portal, transaction, request));
           case Statement.Empty _ -> Optional.of("");
         };
-    startStatement();
+    finishStatement();
     return commandTag;
   }
 
@@ -336,7 +363,7 @@ public final class Session implements AutoCloseable {
     transaction.requireNotFailed(portals.getFirst().getStatement());
     List<String> commandTags =
         tableWriter.changeTable((Statement.ChangeTable) portals.getFirst().getStatement(), portals);
-    startStatement();
+    finishStatement();
     return commandTags;
   }
 
@@ -348,9 +375,18 @@ public final class Session implements AutoCloseable {
     transaction.close();
   }
 
-  /** Starts the time that {@code statement_timeout} limits. */
+  /**
+   * Sets {@code statement_timestamp()}, and starts the time that {@code statement_timeout} limits.
+   */
   public void startStatement() {
     receivedNanos = System.nanoTime();
+    transaction.getClock().startStatement();
+  }
+
+  /** The statements of one simple query have their own timeouts, and one timestamp. */
+  private void finishStatement() {
+    receivedNanos = System.nanoTime();
+    transaction.getClock().finishStatement();
   }
 
   /**
@@ -454,6 +490,7 @@ public final class Session implements AutoCloseable {
             notices.accept(new Notice("NOTICE", SqlState.SUCCESSFUL_COMPLETION, message));
           }
         };
+    transaction.getClock().recordQuery(query);
     var cancellation = new CancellationToken();
     try (var _ = RowStream.forwardCancellation(request, cancellation)) {
       return dispatcher.startQuery(
@@ -467,6 +504,13 @@ public final class Session implements AutoCloseable {
   }
 
   private QueryRequest createRequest(Portal portal, AnalyzedQuery query) {
+    // A plan binds the parameter 'now', but a query that reads no source has none.
+    var days =
+        new RelativeDays(
+            dispatcher.getEvaluator().getDatabase(),
+            portal.getSettings(),
+            portal.clock.transactionTime(),
+            /* replacesNow= */ query.tables().isEmpty());
     QueryRequest created =
         dispatcher.createRequest(
             client,
@@ -479,7 +523,7 @@ public final class Session implements AutoCloseable {
                     portal.byteaColumns,
                     portal.getStatement() instanceof Statement.TableWrite,
                     portal.includesText),
-            portal.parameterValues,
+            days.replaceInParameters(portal.parameterValues, query),
             receivedNanos,
             request);
     List<String> skippedSources = created.origin().skippedSources();
@@ -491,7 +535,8 @@ public final class Session implements AutoCloseable {
               "the result lacks the partitions of unreachable sources: skipped_sources="
                   + String.join(",", skippedSources)));
     }
-    return created;
+    return new QueryRequest(
+        created.origin().withClock(portal.clock), created.query(), created.parameterValues());
   }
 
   private String declareCursor(Portal portal, Statement.Declare declare) {
@@ -518,7 +563,13 @@ public final class Session implements AutoCloseable {
     Portal cursor =
         addPortal(
             name,
-            new Portal(select, origin.parameterValues, origin.parameters, columns, binaryColumns));
+            new Portal(
+                select,
+                origin.parameterValues,
+                origin.parameters,
+                origin.clock,
+                columns,
+                binaryColumns));
     List<Integer> unparsableColumns =
         BinaryColumnRewriter.selectColumns(
             columns, expandFormats(List.of(true), columns), dispatcher.getEvaluator().getCatalog());
@@ -547,6 +598,7 @@ public final class Session implements AutoCloseable {
             (Statement.Select) previous.getStatement(),
             previous.prepared.parameterTypeOids(),
             previous.parameters,
+            previous.clock,
             previous.prepared.context());
     Portal cursor = openCursor(name, select, previous, previous.isBinary(0));
     cursor.isHeld = previous.isHeld;

@@ -15,7 +15,6 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.dependency.DependencyCheck;
 import io.crosswind.server.lexer.SqlLexer;
-import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.local.LocalSettings;
 import io.crosswind.server.local.PipelineExecutor;
@@ -24,7 +23,6 @@ import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.query.QueryContext;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,20 +42,20 @@ import org.jspecify.annotations.Nullable;
  * statement on a copy, in a transaction that is rolled back, so types, defaults, constraints and
  * errors are its own. See journal/clients-temporary-tables.md.
  *
+ * @param clock the times that a write sees; null for those of its private transaction
  * @param onFailedWrite receives the values that a failed write has left in the sequences
  */
 record TableEditor(
     LocalEvaluator evaluator,
     String user,
     SessionParameters parameters,
+    @Nullable QueryClock clock,
     CancellationToken cancellation,
     Consumer<List<SequenceState>> onFailedWrite) {
   static final int MAX_BYTE_COUNT = 32 << 20;
   private static final Pattern CHECK_CONSTRAINT =
       Pattern.compile(
           "ALTER TABLE %1$s ADD CONSTRAINT %1$s CHECK ".formatted("(?:\"[^\"]*+\"|[^\" ])++"));
-
-  private static final Pattern NOW_WORD = Pattern.compile("(?i)\\bnow\\b");
 
   /** The bytes of the constants in a table's definition whose output may be lossy. */
   private static final String CONSTANTS_SQL =
@@ -87,17 +85,13 @@ record TableEditor(
    * @param inputTypes the types that parse the text of {@code rows}
    * @param queryTypes the types of the query's columns, which may be domains over {@code
    *     inputTypes}
-   * @param readsSourceClock whether the query's {@code now()} may be that of a statement at a
-   *     source
    */
   record QueryInsert(
       String prefix,
       String conflictClause,
       List<String> inputTypes,
       List<ValueType> queryTypes,
-      ConstantRows rows,
-      Instant queryTime,
-      boolean readsSourceClock) {}
+      ConstantRows rows) {}
 
   record Outcome(TemporaryTable table, List<String> commandTags) {}
 
@@ -116,6 +110,26 @@ record TableEditor(
     ConstantRows toRows(int columnCount) {
       return ConstantRows.of(batches, columnCount);
     }
+  }
+
+  TableEditor withClock(@Nullable QueryClock newClock) {
+    return new TableEditor(evaluator, user, parameters, newClock, cancellation, onFailedWrite);
+  }
+
+  /** Returns a client's {@code sql} with the times of this editor. */
+  String bindStatement(String sql) {
+    return clock == null
+        ? WriteParser.replaceStatementTimestamp(sql)
+        : WriteParser.bindClock(sql, clock);
+  }
+
+  private String bindDefinition(String sql) {
+    return clock == null ? WriteParser.replaceStatementTimestamp(sql) : clock.bindDefinition(sql);
+  }
+
+  static boolean hasCheckConstraint(TemporaryTable table) {
+    return table.schema().constraintStatements().stream()
+        .anyMatch(sql -> CHECK_CONSTRAINT.matcher(sql).lookingAt());
   }
 
   static void checkSize(long byteCount) {
@@ -171,22 +185,19 @@ record TableEditor(
             table,
             effect,
             executions.size() == 1 && !mayFreezeRows(executions.getFirst().getSql()),
-            WriteParser::replaceStatementTimestamp,
             pipeline ->
-                executeCheckedCommands(
-                    table, effect, WriteParser::replaceStatementTimestamp, executions, pipeline)));
+                executeCheckedCommands(table, effect, this::bindDefinition, executions, pipeline)));
   }
 
   private Outcome changeRows(
       TemporaryTable table,
       Effect effect,
       boolean advancesSequencesOnFailure,
-      UnaryOperator<String> clockBinder,
       Function<PipelineExecutor, List<String>> write) {
     boolean keepsRows = effect == Effect.ADDS_ROWS && !table.schema().hasUniqueKey();
     TemporaryTable loaded = keepsRows ? table.withRows(ConstantRows.EMPTY) : table;
     List<Command> commands =
-        loadTable(loaded, TableEditor::formatUnvalidatedConstraint, clockBinder);
+        loadTable(loaded, TableEditor::formatUnvalidatedConstraint, this::bindDefinition);
     Catalog catalog = evaluator.getCatalog();
     return evaluator.runAndRollBack(
         null,
@@ -215,7 +226,7 @@ record TableEditor(
 
   /** Checks the condition of {@code update} like that of a DELETE. */
   Outcome updateRows(TemporaryTable table, ConditionalUpdate update) {
-    UnaryOperator<String> clockBinder = WriteParser::replaceStatementTimestamp;
+    UnaryOperator<String> clockBinder = this::bindDefinition;
     Function<PipelineExecutor, List<String>> write =
         pipeline -> {
           Command query = update.createRowIdQuery();
@@ -238,12 +249,7 @@ record TableEditor(
         };
     try {
       return retryOnTypeChange(() ->
-          changeRows(
-              table,
-              Effect.CHANGES_ROWS,
-              /* advancesSequencesOnFailure= */ true,
-              clockBinder,
-              write));
+          changeRows(table, Effect.CHANGES_ROWS, /* advancesSequencesOnFailure= */ true, write));
     } catch (QueryException failure) {
       throw new QueryException(failure.getError().withoutPosition(), failure);
     }
@@ -276,41 +282,8 @@ record TableEditor(
     }
   }
 
-  /**
-   * Inserts a query's rows with its time as the clock of the defaults, the constraints and ON
-   * CONFLICT.
-   */
   Outcome insertQueryRows(TemporaryTable table, QueryInsert insert) {
-    try {
-      return insertQueryRows(
-          table,
-          insert,
-          WriteParser.bindClock(insert.conflictClause(), insert.queryTime()),
-          sql -> QueryClock.bindDefinition(sql, insert.queryTime()));
-    } catch (QueryException failure) {
-      // A source's now() and the literal 'now' are later than queryTime.
-      boolean readsLaterTime =
-          insert.readsSourceClock()
-              || SqlLexer.tokenizeSql(insert.conflictClause()).stream()
-                  .anyMatch(token ->
-                      token.kind() == SqlToken.Kind.STRING
-                          && NOW_WORD.matcher(token.value()).find());
-      if (!readsLaterTime || !failure.getError().sqlState().equals(SqlState.CHECK_VIOLATION)) {
-        throw failure;
-      }
-      return insertQueryRows(
-          table,
-          insert,
-          WriteParser.replaceStatementTimestamp(insert.conflictClause()),
-          WriteParser::replaceStatementTimestamp);
-    }
-  }
-
-  private Outcome insertQueryRows(
-      TemporaryTable table,
-      QueryInsert insert,
-      String conflictClause,
-      UnaryOperator<String> clockBinder) {
+    String conflictClause = insert.conflictClause();
     boolean computesValues =
         !conflictClause.isBlank()
             || insert.inputTypes().size() < table.columns().size()
@@ -320,7 +293,6 @@ record TableEditor(
             table,
             Effect.ADDS_ROWS,
             /* advancesSequencesOnFailure= */ true,
-            clockBinder,
             pipeline -> {
               if (computesValues) {
                 var domainCheck =
@@ -335,7 +307,7 @@ record TableEditor(
                       String.join(
                           "\n", insert.prefix(), stageRows(insert, pipeline), conflictClause);
                   return domainCheck.runWrite(
-                      clockBinder,
+                      this::bindDefinition,
                       createSessionSettings(),
                       () -> executeClientCommands(List.of(Command.of(sql)), pipeline));
                 }

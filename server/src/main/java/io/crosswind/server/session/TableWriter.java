@@ -7,8 +7,8 @@ import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SqlText;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.UserType;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.lexer.SqlFragment;
@@ -28,13 +28,13 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Executes one session's writes of temporary tables. */
@@ -115,7 +115,7 @@ final class TableWriter {
       }
       case Statement.TruncateTables truncate -> truncateTables(truncate);
       case Statement.ChangeTable change -> changeTable(change, List.of(portal)).getFirst();
-      case Statement.CopyFrom copy -> copyRows(copy, copySource);
+      case Statement.CopyFrom copy -> copyRows(copy, portal, copySource);
       case Statement.DropTables drop -> dropTables(drop);
       case Statement.DiscardTables discard -> {
         transaction.changeTables(TemporaryTables.EMPTY);
@@ -240,28 +240,38 @@ final class TableWriter {
     var collector = new TableEditor.RowCollector();
     try (MemoryAccount memory = memoryAccounts.get()) {
       checkLiterals(table, portal);
+      AnalyzedQuery query = portal.prepared.getQuery();
+      String boundClause = conflictClause;
       if (!conflictClause.isBlank()) {
         String row = "SELECT " + String.join(", ", Collections.nCopies(types.size(), "NULL"));
-        editor
-            .get()
-            .checkStatementCasts(table, String.join("\n", prefix, row, conflictClause), List.of());
+        String head = prefix + "\n" + row + "\n";
+        editor.get().checkStatementCasts(table, head + conflictClause, List.of());
+        boundClause =
+            createRelativeDays()
+                .replaceInSql(
+                    conflictClause,
+                    clause -> editor.get().inferParameterTypes(table, head + clause, List.of()));
       }
+      checkSourceClock(
+          table,
+          query,
+          !boundClause.equals(conflictClause)
+              || !editor.get().bindStatement(boundClause).equals(boundClause));
+      TableEditor writer =
+          selectEditor(portal, table, conflictClause, boundClause, WriteClock.hasCastOfNow(boundClause));
       queryRows.accept((batch, _, _) -> {
         collector.accept(batch);
         memory.addBytes(batch.getByteCount());
       });
-      AnalyzedQuery query = portal.prepared.getQuery();
       var insert =
           new TableEditor.QueryInsert(
               prefix,
-              conflictClause,
+              writer.bindStatement(boundClause),
               types,
               query.relation().columns().stream().map(Scalar::type).toList(),
-              collector.toRows(types.size()),
-              Objects.requireNonNull(portal.rows).getQueryTime(),
-              readsSourceClock(query));
+              collector.toRows(types.size()));
       checkParsedColumns(table, query, insert.rows());
-      return storeInsert(editor.get().insertQueryRows(table, insert), memory);
+      return storeInsert(writer.insertQueryRows(table, insert), memory);
     } catch (QueryException failure) {
       throw new QueryException(failure.getError().withoutPosition(), failure);
     }
@@ -364,13 +374,47 @@ final class TableWriter {
         .toList();
   }
 
-  private boolean readsSourceClock(AnalyzedQuery query) {
+  /** Refuses a write that could compare a source's time in its rows with the transaction's. */
+  private void checkSourceClock(
+      TemporaryTable table, AnalyzedQuery query, boolean clauseReadsClock) {
     // A prepared query does not retain its catalog.
-    Catalog catalog = editor.get().evaluator().getCatalog();
-    return query.tables().stream()
-        .flatMap(name -> Stream.ofNullable(catalog.tables().get(name)))
-        .flatMap(table -> table.partitions().stream())
-        .anyMatch(partition -> partition.table().traits().readsClock());
+    Optional<TableName> clockTable =
+        TransactionClock.findSourceClockTable(query, editor.get().evaluator().getCatalog());
+    if (clockTable.isPresent()
+        && (clauseReadsClock
+            || (TableEditor.hasCheckConstraint(table) && WriteClock.isReadByDefinition(table)))) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "%s reads its source's now(), and the write of temporary table \"%s\" reads the clock too, so the statement would see two times; store the rows with CREATE TEMPORARY TABLE AS first, and insert them in a later transaction"
+              .formatted(clockTable.get().name(), table.name()));
+    }
+  }
+
+  private RelativeDays createRelativeDays() {
+    TableEditor current = editor.get();
+    return new RelativeDays(
+        current.evaluator().getDatabase(),
+        current.parameters().toSettings(),
+        transaction.getClock().getTimes().transactionTime(),
+        /* replacesNow= */ true);
+  }
+
+  /**
+   * Returns the editor for a write, and records which clock it reads.
+   *
+   * @param datedSql {@code sql} after {@link RelativeDays}
+   * @param parsesNow whether the write may convert the text "now" to a time as it runs
+   */
+  private TableEditor selectEditor(Portal portal, TemporaryTable table, String sql, String datedSql, boolean parsesNow) {
+    TableEditor current = editor.get().withClock(portal.clock);
+    if (parsesNow) {
+      transaction.getClock().recordOwnClock("a write that converts the text 'now' to a time");
+      return current.withClock(null);
+    }
+    if (!current.bindStatement(datedSql).equals(sql) || WriteClock.isReadByDefinition(table)) {
+      transaction.getClock().recordNow();
+    }
+    return current;
   }
 
   List<String> changeTable(Statement.ChangeTable change, List<Portal> portals) {
@@ -390,7 +434,7 @@ final class TableWriter {
     return outcome.commandTags();
   }
 
-  private String copyRows(Statement.CopyFrom copy, CopySource source) {
+  private String copyRows(Statement.CopyFrom copy, Portal portal, CopySource source) {
     TemporaryTable table = getTable(copy.table(), copy);
     InputStream input =
         source.openData(
@@ -407,14 +451,22 @@ final class TableWriter {
           Arrays.mismatch(data, BYTE_ORDER_MARK) == BYTE_ORDER_MARK.length
               ? BYTE_ORDER_MARK.length
               : 0;
+      String sql = copy.text().sql();
+      TableEditor current =
+          selectEditor(portal, table, sql,
+              sql,
+              WriteClock.hasNowField(data, table) || WriteClock.hasNowLiteral(sql));
       Command command =
-          Command.of(copy.text().sql())
+          Command.of(current.bindStatement(sql))
               .withCopyInput(writer -> writer.writeBytes(data, start, data.length - start));
       return relocateErrors(
           copy.text(),
           () -> {
             TableEditor.Outcome outcome =
-                editor.get().changeRows(table, Effect.ADDS_ROWS, List.of(command));
+                WriteClock.restorePositions(
+                    sql,
+                    command.getSql(),
+                    () -> current.changeRows(table, Effect.ADDS_ROWS, List.of(command)));
             editor
                 .get()
                 .checkExpressionCasts(
@@ -444,6 +496,14 @@ final class TableWriter {
 
   private void changeDefinition(
       TemporaryTable table, SqlFragment text, String newName, @Nullable QueryContext likeContext) {
+    // A definition keeps its calls, so they cannot be replaced with the transaction's time.
+    if (WriteClock.hasNowLiteral(text.sql())
+        || (table.rows().byteCount() > 0
+            && !editor.get().bindStatement(text.sql()).equals(text.sql()))) {
+      transaction
+          .getClock()
+          .recordOwnClock("a change of a temporary table's definition that reads the clock");
+    }
     TemporaryTables otherTables = transaction.getTables().withTable(table.name(), null);
     storeTable(
         otherTables,
@@ -463,12 +523,27 @@ final class TableWriter {
           case "DELETE" -> Effect.REMOVES_ROWS;
           default -> Effect.CHANGES_ROWS;
         };
-    String sql = WriteParser.replaceStatementTimestamp(change.text().sql());
-    List<Command> executions =
+    RelativeDays days = createRelativeDays();
+    String datedSql =
+        days.replaceInSql(
+            change.text().sql(),
+            text ->
+                editor
+                    .get()
+                    .inferParameterTypes(table, text, resolveParameterTypes(portals.getFirst())));
+    TableEditor current =
+        selectEditor(portals.getFirst(), table, change.text().sql(), datedSql, WriteClock.hasCastOfNow(datedSql));
+    String sql = current.bindStatement(datedSql);
+    List<List<@Nullable String>> values =
         portals.stream()
             .map(portal ->
-                Command.of(sql, portal.parameterValues.toArray(String[]::new))
-                    .withParameterTypes(resolveParameterTypes(portal)))
+                days.replaceInParameters(portal.parameterValues, resolveParameterTypes(portal)))
+            .toList();
+    List<Command> executions =
+        IntStream.range(0, portals.size())
+            .mapToObj(index ->
+                Command.of(sql, values.get(index).toArray(String[]::new))
+                    .withParameterTypes(resolveParameterTypes(portals.get(index))))
             .toList();
     portals.stream()
         .map(this::resolveParameterTypes)
@@ -476,7 +551,8 @@ final class TableWriter {
         .forEach(
             typeOids -> editor.get().checkStatementCasts(table, change.text().sql(), typeOids));
     try {
-      return editor.get().changeRows(table, effect, executions);
+      return WriteClock.restorePositions(
+          change.text().sql(), sql, () -> current.changeRows(table, effect, executions));
     } catch (QueryException failure) {
       if (!change.command().equals("UPDATE") || !DomainWriteCheck.isRefusal(failure)) {
         throw failure;
@@ -484,9 +560,9 @@ final class TableWriter {
       // The refused value may be in the condition, which stores nothing.
       Portal portal = portals.getFirst();
       ConditionalUpdate update =
-          ConditionalUpdate.parseUpdate(sql, portal.parameterValues, resolveParameterTypes(portal))
+          ConditionalUpdate.parseUpdate(sql, values.getFirst(), resolveParameterTypes(portal))
               .orElseThrow(() -> failure);
-      return editor.get().updateRows(table, update);
+      return current.updateRows(table, update);
     }
   }
 

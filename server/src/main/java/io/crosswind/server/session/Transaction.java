@@ -43,6 +43,8 @@ final class Transaction {
 
   private final List<Savepoint> savepoints = new ArrayList<>();
 
+  private final TransactionClock clock = new TransactionClock();
+
   private final Consumer<Notice> notices;
   private final SessionObjects objects;
   private final Consumer<PendingViews> viewCommitter;
@@ -69,6 +71,10 @@ final class Transaction {
     this.viewCommitter = viewCommitter;
     committed = new Values(parameters, parameters, TemporaryTables.EMPTY, PendingViews.EMPTY);
     values = committed;
+  }
+
+  TransactionClock getClock() {
+    return clock;
   }
 
   TransactionStatus getStatus() {
@@ -206,6 +212,7 @@ final class Transaction {
               SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
         }
         status = TransactionStatus.IN_BLOCK;
+        clock.startTransaction();
         if (readOnly != null) {
           setReadOnly(readOnly.equals("on"));
         }
@@ -261,6 +268,7 @@ final class Transaction {
     boolean wasReadOnly = isReadOnly();
     endTransaction(isCommitted);
     if (isChained) {
+      clock.startTransaction();
       setReadOnly(wasReadOnly);
     }
     status = isChained ? TransactionStatus.IN_BLOCK : TransactionStatus.IDLE;
@@ -286,6 +294,7 @@ final class Transaction {
     }
 
     values = committed;
+    clock.endTransaction();
     removeSavepoints(0, savepoints.size());
     if (chargedByteCount > 0) {
       changeValues(committed);

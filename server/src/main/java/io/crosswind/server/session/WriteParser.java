@@ -13,7 +13,6 @@ import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.session.Statement.CommitAction;
 import io.crosswind.server.session.Statement.RelationName;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -98,8 +97,10 @@ final class WriteParser {
     return bound.toString();
   }
 
-  /** Returns {@code sql} with {@code now} in place of each call that reads the clock. */
-  static String bindClock(String sql, Instant now) {
+  /**
+   * Returns {@code sql} with a time of {@code clock} in place of each call that reads the clock.
+   */
+  static String bindClock(String sql, QueryClock clock) {
     List<SqlToken> allTokens = SqlLexer.tokenizeSql(sql);
     var bound = new StringBuilder(sql);
     for (int index = allTokens.size() - 1; index > 1; index--) {
@@ -127,7 +128,7 @@ final class WriteParser {
       bound.replace(
           allTokens.get(isQualified ? index - 2 : index).start(),
           rest.get(tokenCount - 1).end(),
-          QueryClock.bindDefinition(call, now));
+          clock.bindDefinition(call));
     }
     return bound.toString();
   }

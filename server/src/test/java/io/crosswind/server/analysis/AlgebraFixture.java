@@ -10,6 +10,7 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.QueryClock;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
@@ -119,7 +120,7 @@ final class AlgebraFixture implements AutoCloseable {
         List.of(),
         query.columns().stream().map(column -> column.type()).toList(),
         SETTINGS,
-        Instant.now(),
+        QueryClock.of(Instant.now()),
         new PlannerOptions(disabledRewrites, 0, false),
         plannedCatalog,
         TimeZoneAgreement.ALWAYS);

@@ -223,7 +223,7 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  void insertSelectPassesChecksForTimesReadAfterItsSubmission() throws SQLException {
+  void insertSelectAndItsChecksSeeOneTime() throws SQLException {
     server.executeScript(
         "a", "CREATE VIEW stamped WITH (security_barrier) AS SELECT 1 AS id, now() AS at");
     node.awaitTable("a.stamped");
@@ -237,13 +237,15 @@ class TemporaryTableTypesTest {
           """);
       for (String sql :
           List.of(
-              "INSERT INTO log SELECT id, now() FROM a.stamped",
+              "INSERT INTO log SELECT 1, now()",
               "INSERT INTO log SELECT 1 ON CONFLICT (id) DO UPDATE SET at = 'now'",
               "INSERT INTO statements SELECT statement_timestamp()",
-              "INSERT INTO events SELECT now() FROM a.stamped")) {
+              "INSERT INTO events SELECT now()")) {
         assertThat(statement.executeUpdate(sql)).as(sql).isOne();
       }
       assertSqlState(statement, "INSERT INTO log SELECT 2, now() + interval '1 hour'", "23514");
+      assertSqlState(statement, "INSERT INTO log SELECT id, now() FROM a.stamped", "0A000");
+      assertSqlState(statement, "INSERT INTO events SELECT now() FROM a.stamped", "0A000");
     }
   }
 
@@ -257,23 +259,17 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the write does not know the time of a source's statement",
-      withExceptions = AssertionError.class)
-  void insertSelectChecksARowAtTheTimeOfItsSourceClock() throws SQLException {
+  void insertSelectRefusesACheckOfTheClockBesideASourceClock() throws SQLException {
     server.executeScript("a", "CREATE VIEW ticks WITH (security_barrier) AS SELECT now() AS at");
     node.awaitTable("a.ticks");
     try (Connection connection = node.connect("");
         var statement = connection.createStatement()) {
       statement.execute("CREATE TEMP TABLE log (at timestamptz CHECK (at < now()))");
-      assertSqlState(statement, "INSERT INTO log SELECT at FROM a.ticks", "23514");
+      assertSqlState(statement, "INSERT INTO log SELECT at FROM a.ticks", "0A000");
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the literal 'now' has the time of the write",
-      withExceptions = AssertionError.class)
   void conflictActionHasTheTimeOfItsQuery() throws SQLException {
     try (Connection connection = node.connect("");
         var statement = connection.createStatement()) {
@@ -658,13 +654,11 @@ class TemporaryTableTypesTest {
   void alterTableKeepsStatementTimestampInTheDefinition() throws SQLException {
     try (Connection connection = node.connect("");
         var statement = connection.createStatement()) {
-      statement.execute(
-          """
-          CREATE TEMP TABLE log (at timestamptz CHECK (at = statement_timestamp()), note text DEFAULT 'LEAST(LEAST(now()))');
-          INSERT INTO log VALUES (now());
-          ALTER TABLE log ALTER at TYPE timestamptz USING now();
-          ALTER TABLE log ADD added timestamptz DEFAULT pg_catalog.statement_timestamp() CHECK (added = now())
-          """);
+      // Only the first statement of a transaction has one time for both functions.
+      statement.execute("CREATE TEMP TABLE log (at timestamptz CHECK (at = statement_timestamp()), note text DEFAULT 'LEAST(LEAST(now()))')");
+      statement.execute("INSERT INTO log VALUES (now())");
+      statement.execute("ALTER TABLE log ALTER at TYPE timestamptz USING now()");
+      statement.execute("ALTER TABLE log ADD added timestamptz DEFAULT pg_catalog.statement_timestamp() CHECK (added = now())");
       assertThat(
               TestCluster.queryRows(
                   connection,

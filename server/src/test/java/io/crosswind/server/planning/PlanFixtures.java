@@ -15,6 +15,7 @@ import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.ColumnStatistics;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.QueryClock;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
@@ -56,7 +57,7 @@ final class PlanFixtures {
             List.of(),
             query.columns().stream().map(column -> column.type()).toList(),
             settings,
-            Instant.parse("2027-01-02T03:04:05Z"),
+            QueryClock.of(Instant.parse("2027-01-02T03:04:05Z")),
             new PlannerOptions(disabledRewrites, 0, false),
             catalog,
             TimeZoneAgreement.ALWAYS));

@@ -46,7 +46,7 @@ record PlannedQuery(
 
   private static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(6);
 
-  /** Plans a query against the conditions now. {@code now} is the value of {@code now()}. */
+  /** Plans a query against the conditions now. {@code now} is the time of its submission. */
   static PlannedQuery planQuery(QueryRequest request, Instant now, CoordinatorServices services) {
     return PlanningGate.runSearch(
         request.origin(),
@@ -70,7 +70,8 @@ record PlannedQuery(
       QueryRequest request, Instant now, CoordinatorServices services) {
     long startNanos = System.nanoTime();
     AnalyzedQuery query = request.query();
-    List<@Nullable String> values = normalizeParameters(request, now, services);
+    QueryClock clock = request.origin().getClock(now);
+    List<@Nullable String> values = normalizeParameters(request, clock.transactionTime(), services);
     List<PlanningRequest.Parameter> parameters = new ArrayList<>();
     for (int index = 0; index < query.parameterTypes().size(); index++) {
       parameters.add(
@@ -88,9 +89,9 @@ record PlannedQuery(
                 parameters,
                 query.columns().stream().map(ResultColumn::type).toList(),
                 request.settings(),
-                now,
+                clock,
                 options,
-                QueryClock.bindViews(query.catalog(), query.tables(), now),
+                clock.bindViews(query.catalog(), query.tables()),
                 services.timeZones()));
     PlanSpace planSpace = services.nodeCompatibility().restrictPlans(allPlans, request);
     PlannerConfig config = services.config().get().planner();

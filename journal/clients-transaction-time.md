@@ -1,0 +1,29 @@
+# `now()` in a transaction
+
+**Problem.** Each query had its own `now()`, also inside `BEGIN`. Drivers with autocommit off send every statement in a block, so a row that one
+statement stamped with `now()` did not equal `now()` in the next. PostgreSQL has one value for a block, for the statements of one simple query, and for a pipeline up to Sync.
+
+**Design.** `TransactionClock` holds the transaction's and the statement's time. A query carries both as a `QueryClock`, beside its submission time,
+which timeouts, reports and retention still use. Snapshots are still taken for each query.
+
+| Path | How it gets the times |
+|---|---|
+| A planned query, and source views | Constants, as before (`ClockBinder`, `QueryClock`) |
+| A query that reads no source | The same `ClockBinder`. It used to read the private PostgreSQL's clock |
+| A write of a temporary table | Calls in its text, defaults and constraints become constants. `RelativeDays` replaces a literal or parameter `'now'` |
+| `'today'` after midnight | `RelativeDays`, as after a takeover |
+
+**What cannot be set.** A table with its source's clock, `ALTER TABLE ... ADD ... DEFAULT now()` on stored rows, and a write that converts the text
+`'now'` as it runs. Options for a query that calls `now()` beside such a table:
+
+- Give its calls the transaction's time. Then `at = now()` over a barrier view is false, even in a block of one statement.
+- Keep the source's time. Then two statements of a block disagree without an error.
+- Refuse it in every block. That fails each such query of psycopg and of JDBC with autocommit off.
+- *Chosen:* it keeps the source's time, and fails with 0A000 only if another statement of the transaction reads `now()` too, before or after.
+
+A query that only reads such a table, without a call of its own, is never refused. The source's policy sees the time of that query, like its snapshot.
+
+**Rejected.** Holding one private transaction for the session would give writes the right `now()` for free, but takes a connection for each idle block.
+
+**Test.** `TransactionTimeTest` runs the same transactions on a node and on PostgreSQL, with pgJDBC in both protocols, psycopg 2 and 3. PostgreSQL refuses a
+time zone with seconds, so midnight cannot be moved close enough for a fast test; `RelativeDaysTest` uses an earlier transaction time instead.
