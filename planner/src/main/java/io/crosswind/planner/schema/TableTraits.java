@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     foreign table, a volatile function, TABLESAMPLE, a user-defined set-returning function, and
  *     whatever depends on row order, such as LIMIT or a floating-point sum
  * @param readsClock whether a view or policy calls {@code now()} or one of its variants, and gets
- *     the start of its statement at the source
+ *     the start of the query's transaction at the source
  * @param callsUserFunctions whether they call a function that is neither built in nor written in C,
  *     which may read any table
  * @param readsForeignTable whether some rows come from outside the source's snapshot

@@ -58,13 +58,16 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
   private final ExporterPool exporters;
   private final @Nullable Export export;
 
-  /** Runs all statements if there is no export, and otherwise those that read foreign tables. */
+  /** Runs all statements if there is no export, and otherwise those that read foreign tables or the clock. */
   private @Nullable HeldTransaction heldTransaction;
 
   private boolean isClosed;
 
   /** The transaction that has read a foreign table first. */
   private final AtomicReference<@Nullable Object> firstForeignReaderId = new AtomicReference<>();
+
+  /** The transaction that has read a table with its source's clock first. */
+  private final AtomicReference<@Nullable Object> firstClockReaderId = new AtomicReference<>();
 
   /** Shared by all references to the snapshot. */
   private final AtomicReference<@Nullable SnapshotReport> report;
@@ -160,7 +163,7 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
         worker.setListener(listener);
 
         try {
-          executePipeline(pipeline, worker, transaction, session.readsForeignTable(statement));
+          executePipeline(pipeline, worker, transaction, statement);
           // Behind other statements, this one is queued until a round trip before its turn.
           double executionSeconds =
               Math.min(
@@ -233,7 +236,7 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
 
   /** Returns null if the statement runs in a transaction of its own. */
   private synchronized @Nullable HeldTransaction findTransaction(SourceStatement statement) {
-    if (export != null && !session.readsForeignTable(statement)) {
+    if (export != null && !session.readsForeignTable(statement) && !readsClock(statement)) {
       return null;
     }
     if (export != null && heldTransaction == null && !isClosed) {
@@ -246,22 +249,33 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
       StatementPipeline pipeline,
       WorkerLease worker,
       @Nullable HeldTransaction transaction,
-      boolean readsForeignTable) {
+      SourceStatement statement) {
+    boolean readsForeignTable = session.readsForeignTable(statement);
     if (transaction != null) {
       pipeline.executeInTransaction(worker, transaction, readsForeignTable);
     } else {
       pipeline.executeOn(worker);
     }
-    Object readerId = transaction != null && readsForeignTable ? transaction : pipeline;
-    if (pipeline.hasReadForeignTable()
-        && !firstForeignReaderId.compareAndSet(null, readerId)
-        && !readerId.equals(firstForeignReaderId.get())) {
-      throw new QueryException(
-          SourceErrors.createTransientError(
-              SqlState.SERIALIZATION_FAILURE,
-              "foreign tables were read in two transactions, whose remote snapshots can differ"));
+    if (pipeline.hasReadForeignTable()) {
+      requireOneReader(firstForeignReaderId, transaction != null && readsForeignTable ? transaction : pipeline,
+          "foreign tables were read in two transactions, whose remote snapshots can differ");
+    }
+    if (readsClock(statement)) {
+      requireOneReader(firstClockReaderId, transaction != null ? transaction : pipeline,
+          "tables that read now() were read in two transactions, because no connection was free to hold one");
     }
     pipeline.flushOutput();
+  }
+
+  private static boolean readsClock(SourceStatement statement) {
+    return statement.tables().stream().anyMatch(table -> table.traits().readsClock());
+  }
+
+  /** Throws a transient error unless {@code readerId} is the first one that it is given. */
+  private static void requireOneReader(AtomicReference<@Nullable Object> firstReaderId, Object readerId, String message) {
+    if (!firstReaderId.compareAndSet(null, readerId) && !readerId.equals(firstReaderId.get())) {
+      throw new QueryException(SourceErrors.createTransientError(SqlState.SERIALIZATION_FAILURE, message));
+    }
   }
 
   /** A short statement finishes within the grace period, which saves its connection. */
