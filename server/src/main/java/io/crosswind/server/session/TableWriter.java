@@ -448,7 +448,7 @@ final class TableWriter {
       // Spreadsheets save a byte order mark, which PostgreSQL would take for a part of the first
       // value.
       int start =
-          Arrays.mismatch(data, BYTE_ORDER_MARK) == BYTE_ORDER_MARK.length
+          Arrays.mismatch(data, BYTE_ORDER_MARK) == BYTE_ORDER_MARK.length && isUtf8(copy)
               ? BYTE_ORDER_MARK.length
               : 0;
       String sql = copy.text().sql();
@@ -476,6 +476,21 @@ final class TableWriter {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  /** Returns whether the option ENCODING is absent or names UTF-8. */
+  private static boolean isUtf8(Statement.CopyFrom copy) {
+    List<SqlToken> options =
+        SqlLexer.tokenizeSql(copy.text().sql()).stream()
+            .dropWhile(token -> !token.matches("stdin"))
+            .takeWhile(token -> !token.matches("where"))
+            .toList();
+    // A column list has a symbol after each name.
+    return IntStream.range(1, options.size())
+        .filter(index -> options.get(index - 1).isIdentifier() && options.get(index - 1).value().equals("encoding"))
+        .mapToObj(options::get)
+        .filter(name -> name.kind() != SqlToken.Kind.SYMBOL)
+        .allMatch(name -> name.value().replaceAll("[^\\p{Alnum}]", "").matches("(?i)utf8|unicode"));
   }
 
   private String dropTables(Statement.DropTables drop) {
