@@ -53,7 +53,7 @@ public final class ClockBinder {
         Relations.rewriteScalars(query, binder::bindCall),
         allocator,
         binder::readClock,
-        /* includesStoredText= */ true);
+        /* canBindStoredText= */ true);
   }
 
   /** Returns whether {@code node} is a call of {@code now()} or its synonym. */

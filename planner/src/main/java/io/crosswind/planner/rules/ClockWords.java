@@ -48,6 +48,9 @@ final class ClockWords {
 
   private static final Pattern TIME_TYPE = Pattern.compile("time[ (].*");
 
+  private static final String STORED_WORD_MESSAGE =
+      "a stored word for a relative time cannot be cast beside a table that reads the clock of its source; store the date or time itself";
+
   private static final Map<String, Integer> DAY_OFFSETS =
       Map.of("yesterday", -1, "today", 0, "tomorrow", 1);
   private static final Routine ADD_DAYS =
@@ -69,13 +72,13 @@ final class ClockWords {
   /**
    * Rewrites each cast whose operand may contain such a word.
    *
-   * @param includesStoredText false to rewrite only the operands that may derive from a constant
+   * @param canBindStoredText false if the query has a source's clock, so that a word in an operand that derives from no constant is an error
    */
   static Relation rewriteCasts(
       Relation query,
       VariableAllocator allocator,
       Supplier<Constant> clock,
-      boolean includesStoredText) {
+      boolean canBindStoredText) {
     if (!Relations.containsScalar(query, ClockWords::isCastToTime)) {
       return query;
     }
@@ -92,8 +95,16 @@ final class ClockWords {
             return node;
           }
           Scalar text = arguments.getFirst();
-          if (!words.mayContainWord(text) && !(includesStoredText && mayContainStoredText(text))) {
+          boolean hasConstantWord = words.mayContainWord(text);
+          if (!hasConstantWord && !mayContainStoredText(text)) {
             return node;
+          }
+          if (Types.isArray(text.type())) {
+            text = new Call(Routine.ofCast(Routine.TEXT_CAST, Types.getBaseName(text.type()), Volatility.STABLE), List.of(text), Types.TEXT);
+          }
+          Routine cast = Routine.ofCast(Routine.TEXT_CAST, "text", routine.volatility());
+          if (!hasConstantWord && !canBindStoredText) {
+            return new Call(cast, List.of(rejectWords(text)), type);
           }
           Constant now = clock.get();
           if (text instanceof Constant(String word, _) && word != null) {
@@ -109,10 +120,7 @@ final class ClockWords {
               && !Scalars.returnsSet(text)) {
             replaced = words.wrapInSubquery(replaced, allocator);
           }
-          return new Call(
-              Routine.ofCast(Routine.TEXT_CAST, "text", routine.volatility()),
-              List.of(replaced),
-              type);
+          return new Call(cast, List.of(replaced), type);
         });
   }
 
@@ -136,8 +144,8 @@ final class ClockWords {
 
   private static boolean isCastToTime(Scalar node) {
     return node instanceof Call(var routine, var arguments, var type)
-        && routine.implementation().equals(Routine.TEXT_CAST)
-        && Types.isString(arguments.getFirst().type())
+        && (routine.implementation().equals(Routine.TEXT_CAST) || routine.implementation().equals(Routine.ARRAY_CAST))
+        && Types.isString(Types.getElementType(arguments.getFirst().type()))
         && (DATE_TYPE.matcher(type.name()).matches() || TIME_TYPE.matcher(type.name()).matches());
   }
 
@@ -284,6 +292,17 @@ final class ClockWords {
     return new Template(
         List.of((Scalars.STRICT_TEMPLATE_PREFIX + sql + "), '')").split("\\?", -1)),
         operands,
+        List.of(),
+        Types.TEXT);
+  }
+
+  /** Replaces a text that has such a word with a message, which the cast's error then quotes. */
+  private static Scalar rejectWords(Scalar text) {
+    return new Template(
+        List.of(
+            Scalars.STRICT_TEMPLATE_PREFIX + "regexp_replace((",
+            ")::text COLLATE \"C\", '^.*[[:<:]](now|today|tomorrow|yesterday)[[:>:]].*$', '%s', 'i')), '')".formatted(STORED_WORD_MESSAGE)),
+        List.of(text),
         List.of(),
         Types.TEXT);
   }

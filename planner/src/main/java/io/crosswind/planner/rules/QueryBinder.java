@@ -67,7 +67,6 @@ public final class QueryBinder {
             Relations.rewriteScalars(
                 VolatileWindowKeys.resolveReferences(request.relation()), binder::bindNode),
             binder::bindScan);
-    // With a source's clock, any cast of stored text would count as a second clock.
     relation =
         ClockWords.rewriteCasts(
             relation, allocator, binder.clock::readClock, binder.sourceClockTables.isEmpty());

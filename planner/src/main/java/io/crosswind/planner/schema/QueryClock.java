@@ -83,11 +83,9 @@ public record QueryClock(Instant transactionTime, Instant statementTime) {
 
   /** Returns a view's {@code definition} with a constant in place of each clock call. */
   public String bindDefinition(String definition) {
-    String sql =
-        CLOCK_CALL
+    return CLOCK_CALL
             .matcher(definition)
             .replaceAll(match -> Matcher.quoteReplacement(formatValue(match)));
-    return ClockWordCasts.bindCasts(sql, formatInstant(transactionTime));
   }
 
   /**

@@ -487,29 +487,6 @@ class SourceSemanticsTest {
 
   @Test
   @ExpectedToFail(
-      value = "the elements of an array are not replaced",
-      withExceptions = AssertionError.class)
-  void storedClockWordInAnArrayHasTheTimeOfTheQuery() {
-    server.executeScript("a", "CREATE TABLE word_lists AS SELECT ARRAY['now'] AS words");
-    node.awaitTable("a.word_lists");
-    assertThat(node.query("SELECT now() = ANY (words::timestamptz[]) FROM a.word_lists"))
-        .isEqualTo("t");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a stored word is not replaced with a source's time",
-      withExceptions = AssertionError.class)
-  void storedClockWordHasTheTimeOfItsSourceClock() {
-    server.executeScript(
-        "a",
-        "CREATE TABLE timers AS SELECT 'now' AS word; CREATE VIEW timer_words WITH (security_barrier) AS SELECT word, now() AS at FROM timers");
-    node.awaitTable("a.timer_words");
-    assertThat(node.query("SELECT word::timestamptz = at FROM a.timer_words")).isEqualTo("t");
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "a stage prints an offset that the next stage's PostgreSQL cannot parse",
       withExceptions = AssertionError.class)
   void timestampPassesBetweenStagesInAZoneWithAnOffsetOf16Hours() throws SQLException {

@@ -65,23 +65,6 @@ class CasesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a view's clock word is not followed through a subquery",
-      withExceptions = AssertionError.class)
-  void bindsAClockWordThroughASubqueryInAView() {
-    List<CaseFile> files = new ArrayList<>(CaseFile.readFiles(_ -> false));
-    files.add(
-        new CaseFile(
-            "subquery-word",
-            List.of(
-                "-- at a\nCREATE VIEW subquery_word AS SELECT word::timestamptz AS at FROM (SELECT 'now' AS word) w"),
-            List.of()));
-    try (Fleet fleet = CaseFleet.startFleet(PostgresVersions.SAME, files)) {
-      compareScript(fleet, "SELECT at = now() FROM subquery_word;");
-    }
-  }
-
-  @Test
   void foldedRollupKeyDoesNotReplaceAnEqualExpression() {
     compareOnNewFleet(
         PostgresVersions.SAME,

@@ -29,40 +29,29 @@ final class ClockViews {
   private static final String WORD_BYTES_REGEX =
       formatBytesRegex("now", "today", "tomorrow", "yesterday");
 
-  /** Fields whose nodes are complete and at most four levels deep. */
-  private static final String FIELDS_REGEX = "([^{}]|[{]".repeat(4) + "[^{}]*" + "[}])*".repeat(4);
+  /** A cast of a text constant that is one such word to a date or time type. */
+  static final String WORD_CAST_REGEX =
+      "[{]COERCEVIAIO :arg [{]%s(%s)[]][}] :resulttype (1082|1083|1114|1184|1266) "
+          .formatted(TEXT_CONSTANT_REGEX, WORD_BYTES_REGEX);
 
   /**
-   * The nodes whose result contains an operand's text. The operator 654 is {@code ||}. The
-   * functions are {@code lower}, {@code upper}, {@code initcap} and the trims of one argument.
+   * A constant that contains such a word between bytes that are no letters. The strings of a jsonb
+   * value have no delimiters.
    */
-  private static final String VALUE_NODE_REGEX =
-      "COALESCEEXPR|COALESCE|CASEEXPR|CASE|CASEWHEN|WHEN|RELABELTYPE|OPEXPR :opno 654|FUNCEXPR :funcid (87[012]|88[125])";
+  static final String WORD_CONSTANT_REGEX =
+      " :constlen (-1|64) [^[}]*[[][-0-9 ]* %1$s(%2$s)(%1$s|[]])| :consttype 3802 [^[}]*[[][-0-9 ]* (%2$s)"
+          .formatted("(-[0-9]+|[1-5]?[0-9]|6[0-4]|9[1-6]|12[3-7]) ", WORD_BYTES_REGEX);
 
-  /**
-   * A cast from text to a date or time type, or to an array or range of one, whose operand is more
-   * than one word but has a constant with such a word between spaces, quotes, commas or brackets.
-   * Only nodes of {@link #VALUE_NODE_REGEX} lie between the cast and that constant.
-   */
-  private static final String NESTED_WORD_CAST_REGEX =
-      ("[{]COERCEVIAIO :arg (?![{]%1$s(%2$s)[]])([{](%5$s) %3$s)*[{]%1$s((-?[0-9]+ )*%4$s)?(%2$s)(%4$s[-0-9 ]*)?[]][}](%3$s[}])*"
-              + " :resulttype (108[23]|111[45]|118[2-5]|1266|1270|390[89]|391[0-3]|453[3-5]) ")
-          .formatted(
-              TEXT_CONSTANT_REGEX,
-              WORD_BYTES_REGEX,
-              FIELDS_REGEX,
-              "(3[24]|4[014]|9[13]|12[35]) ",
-              VALUE_NODE_REGEX);
+  /** The end of a cast from text to a date or time type, or to an array or range of one. */
+  static final String TEXT_TO_TIME_REGEX =
+      " :resulttype (108[23]|111[45]|118[2-5]|1266|1270|390[89]|391[0-3]|453[3-5]) :resultcollid 0 :coerceformat ";
 
   /**
    * The functions 1299, 2647 and 2648 are {@code now}, {@code transaction_timestamp} and {@code
-   * statement_timestamp}. Operations 0 to 8 are {@code CURRENT_DATE} to {@code LOCALTIMESTAMP}. The
-   * last alternatives are casts of a text constant such as 'now' to a date or time type.
+   * statement_timestamp}. Operations 0 to 8 are {@code CURRENT_DATE} to {@code LOCALTIMESTAMP}.
    */
   static final String CLOCK_NODE_REGEX =
-      " :funcid (1299|2647|2648) |[{]SQLVALUEFUNCTION :op [0-8] "
-          + "|[{]COERCEVIAIO :arg [{]%s(%s)[]][}] :resulttype (1082|1083|1114|1184|1266) |%s"
-              .formatted(TEXT_CONSTANT_REGEX, WORD_BYTES_REGEX, NESTED_WORD_CAST_REGEX);
+      " :funcid (1299|2647|2648) |[{]SQLVALUEFUNCTION :op [0-8] |" + WORD_CAST_REGEX;
 
   /**
    * The nodes with text that some versions deparse without quotes, so that it would become SQL: a

@@ -139,7 +139,7 @@ final class SchemaQueries {
    * functions 1386 and 2059 are {@code age} of one argument. {@code body} has the user-defined
    * functions that they call, and the functions, views and policies that the text or node tree of
    * these names; deparsing a body would wait for locks on its tables. A function in C or with
-   * dynamic SQL counts as reading the clock unless it is immutable. {@link ClockViews} adds the
+   * dynamic SQL counts as reading the clock unless it is immutable. So does a cast from text to a time beside any constant with a word such as 'now', unless it casts that word alone. {@link ClockViews} adds the
    * views' own calls of {@code now()}.
    */
   private static final String TRAITS =
@@ -178,6 +178,9 @@ final class SchemaQueries {
             UNION ALL SELECT tableoid, oid FROM member, LATERAL (
               SELECT tableoid, oid FROM pg_constraint WHERE conrelid = id AND contype = 'c'
               UNION ALL SELECT tableoid, oid FROM pg_statistic_ext WHERE stxrelid = id) AS objects
+          ), time_parser (text) AS (
+            SELECT regexp_replace(string_agg(text, ' '), '%5$s', '', 'g')
+            FROM (TABLE tree UNION ALL SELECT text FROM body) AS texts HAVING bool_or(text ~ '%6$s')
           ), foreign_table AS (SELECT FROM member JOIN pg_foreign_table ON ftrelid = id)
           SELECT json_build_object('isView', c.relrowsecurity OR EXISTS (SELECT FROM tree)
               OR EXISTS (SELECT FROM planned, LATERAL (
@@ -194,6 +197,7 @@ final class SchemaQueries {
                 ' :(limitCount|limitOffset|tablesample) [{]| :has(DistinctOn|WindowFuncs) true| :subLinkType 6 '),
             'readsClock', (c.relkind = 'v' OR row_security_active(c.oid))
               AND (EXISTS (SELECT FROM called WHERE oid IN (1386, 2059))
+              OR EXISTS (SELECT FROM time_parser WHERE text ~ '%6$s' AND text ~ '%7$s')
               OR EXISTS (SELECT FROM member JOIN pg_policy ON polrelid = id JOIN pg_class m ON m.oid = id
                 WHERE m.relrowsecurity AND polcmd IN ('r', '*') AND polqual::text ~ '%1$s')
               OR EXISTS (SELECT FROM body JOIN pg_proc p ON p.oid = id WHERE provolatile <> 'i'
@@ -212,7 +216,7 @@ final class SchemaQueries {
                   ClockViews.CLOCK_NODE_REGEX,
                   String.join(",", Determinism.ORDER_INDEPENDENT_AGGREGATES),
                   CLOCK_INDEPENDENT_EXTENSION_REGEX,
-                  SQL_EXECUTING_FUNCTION_REGEX);
+                  SQL_EXECUTING_FUNCTION_REGEX, ClockViews.WORD_CAST_REGEX, ClockViews.TEXT_TO_TIME_REGEX, ClockViews.WORD_CONSTANT_REGEX);
 
   /** A key of an inheritance parent says nothing about the rows of its children. */
   private static final String KEYS_HOLD = "NOT (c.relkind = 'r' AND c.relhassubclass)";

@@ -45,12 +45,9 @@ CREATE TABLE word_tasks AS
 CREATE VIEW past_word_tasks WITH (security_barrier) AS SELECT * FROM word_tasks WHERE day::date < now();
 CREATE VIEW condition_word AS SELECT id, now() AS at, (CASE WHEN mode = 'ship now' THEN day END)::date AS day FROM word_tasks;
 CREATE VIEW key_word AS SELECT id, now() AS at, (payload->>'today')::date AS day FROM word_tasks;
-CREATE VIEW clockless_words WITH (security_barrier) AS
-  SELECT id, (CASE WHEN mode = 'ship now' THEN day END)::date AS day, (payload->>'today')::date AS key_day, nullif(day, 'now')::date AS nullable_day FROM word_tasks;
 CREATE VIEW grouped_word AS
   SELECT now() AS at, coalesce("it's (null", 'now')::timestamptz AS word_at FROM word_tasks GROUP BY coalesce("it's (null", 'now');
-CREATE VIEW nested_words AS
-  SELECT ('tomorrow ' || id || ':00')::timestamp AS due_at, coalesce(CASE id WHEN 2 THEN day ELSE 'now' END, day)::time AS at FROM word_tasks;
+CREATE VIEW subquery_word AS SELECT word::timestamptz AS at FROM (SELECT 'now' AS word) w;
 CREATE VIEW barrier_word WITH (security_barrier) AS SELECT coalesce(nullif(day, day), 'now')::timestamptz AS at FROM word_tasks;
 CREATE VIEW function_word AS SELECT lower('NOW')::timestamptz AS at;
 CREATE VIEW trimmed_word AS SELECT trim(upper(coalesce(nullif(day, day), ' now')))::timestamptz AS at FROM word_tasks;
@@ -70,25 +67,20 @@ SELECT '(now,1)'::text::dated.memo, coalesce(slot_text, 'today')::dated.slot FRO
 
 -- A word in a source's view has the value of now().
 SELECT at = now() FROM varchar_word;
+
+-- A view with a word in another constant and a cast from text has its source's clock.
 SELECT at = now() FROM default_word;
 SELECT at = now() FROM case_word;
 SELECT at = now() FROM range_word;
-
--- A view whose word reaches no cast reads no clock.
-SELECT max(a.period), max(b.day) < now() FROM unrelated_word a, unrelated_word b;
-
--- A word in a view's condition or JSON key is no clock word.
-SELECT x.at = y.at, x.day, y.day FROM condition_word x, other o, key_word y WHERE o.id = x.id AND o.id = y.id;
-SELECT count(DISTINCT at) FROM (SELECT at, random() FROM condition_word UNION ALL SELECT at, random() FROM key_word) s;
-SELECT count(*) FROM clockless_words x JOIN clockless_words y USING (id);
-SELECT current_date > max(day), count(*) FROM clockless_words;
-
--- A view whose word reaches a cast has the query's time in each scan.
-SET TimeZone = 'Asia/Kolkata';
-SELECT x.at = y.word_at, y.at = now() FROM grouped_word x, grouped_word y, other;
-SELECT x.at = y.at, y.at = z.at, z.at = now() FROM default_word x, case_word y, range_word z, other;
-SELECT x.due_at - current_date, y.at = localtime FROM nested_words x, nested_words y;
 SELECT at = now() FROM barrier_word;
+SELECT at = now() FROM function_word;
+SELECT at = now() FROM trimmed_word;
+SELECT at = now() FROM subquery_word;
+SELECT at = word_at FROM grouped_word;
+SELECT max(period), max(day) FROM unrelated_word;
+SELECT count(DISTINCT at) FROM (SELECT at, random() FROM condition_word UNION ALL SELECT at, random() FROM key_word) s;
+SELECT x.at = y.at, x.day, y.day FROM condition_word x, other o, key_word y WHERE o.id = x.id AND o.id = y.id;
+SELECT x.at = y.at, y.at = z.at FROM default_word x, case_word y, range_word z, other;
 
 -- A word reaches its cast through an ordered-set aggregate.
 SELECT (mode() WITHIN GROUP (ORDER BY word))::timestamptz = now() FROM (SELECT 'now'::text AS word FROM word_tasks) w;
@@ -105,9 +97,6 @@ SET TimeZone = 'Asia/Kolkata';
 SELECT day - current_date FROM due_days WHERE day BETWEEN ' Yesterday'::text::date AND 'tomorrow'::text::date;
 SELECT 'today'::text::timestamptz = current_date, 'tomorrow'::text::timestamp(0) - current_date, 'now'::text::timestamptz(0) = now()::timestamptz(0) FROM other;
 
--- A view's word reaches its cast through a function.
-SELECT x.at = now(), y.at = now() FROM function_word x, trimmed_word y;
-
 -- A stored word has the query's time.
 SET TimeZone = 'Asia/Kolkata';
 SELECT id, word::timestamptz = now(), padded::timestamp = localtimestamp, name::date = current_date, (payload->>'at')::timestamp = localtimestamp FROM stored_words;
@@ -119,6 +108,7 @@ SELECT id, unnest(ARRAY[word, '2020-01-03'])::timestamp = localtimestamp FROM st
 SELECT id, (SELECT word FROM stored_words s WHERE s.id = o.id)::timestamp = localtimestamp FROM other o;
 SELECT id, (word || repeat(' ', (random() * 2)::int))::timestamp = localtimestamp, (word COLLATE "POSIX")::date::text::date = current_date FROM stored_words;
 SELECT mode::date FROM word_tasks;
+SELECT id, (ARRAY[word, NULL, '2020-01-03']::timestamp[])[1] = localtimestamp, (ARRAY[[padded]]::date[])[1][1] - current_date FROM stored_words WHERE id < 5;
 
 -- So does a word from an uncorrelated subquery, which is evaluated only if a row needs it.
 SELECT id, (SELECT word FROM stored_words WHERE id = 1)::timestamp = localtimestamp FROM other;
@@ -132,9 +122,7 @@ SET TimeZone = 'ZONE+16:18';
 SET DateStyle = 'German';
 SELECT id, word::timestamptz = now(), word::timestamp = localtimestamp, word::date = current_date FROM stored_words;
 SELECT word::time = localtime, word::timetz = current_time, lower(('[' || word || ',)')::tstzrange) = now() FROM stored_words WHERE id = 1;
-SELECT x.at = localtime, y.due_at - current_date FROM nested_words x, nested_words y;
 
 -- It may be as far east.
 SET TimeZone = 'ZONE-40';
 SELECT id, word::timestamptz = now(), word::timestamp = localtimestamp, word::date = current_date FROM stored_words;
-SELECT x.at = localtime, y.due_at - current_date FROM nested_words x, nested_words y;
