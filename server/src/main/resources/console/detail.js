@@ -205,7 +205,7 @@ export function renderDetail(query, cluster) {
   updateContent("detail-id", `${query.id} · ${query.user} · ${query.state} · ${times}`);
   updateContent("verdict", path.length > 0 ? createVerdict(totals, elapsedMs) : []);
   const skipped = query.skipped_sources?.length > 0 ? `The result lacks the partitions of ${query.skipped_sources.join(", ")}.` : "";
-  updateContent("detail-error", query.error ? formatError(query.error) : skipped);
+  updateContent("detail-error", query.error ? formatError(query.error) : [skipped, ...(query.warnings ?? [])].join(" ").trim());
   updateContent("switches", query.switches.map((planSwitch) => createHtml("li", {}, describeSwitch(planSwitch))));
   updateContent("stages", createStageRows(query, cluster, path, elapsedMs));
   updateContent("detail-sql", selectedStage ? `-- stage ${selectedStage.id}\n${selectedStage.sql}` : query.sql);

@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param error why the declaration does not fit the table, or null if it does
  * @param dependencyHash the check also holds for each definition of the table with this hash; 0 if
  *     it is unknown
+ * @param checkedEpochMs when the source gave this answer; 0 if an earlier release stored it
  */
 public record PartitionCheck(
     PartitionDeclaration declaration,
     Map<String, ValueType> expressionTypes,
     boolean isProven,
     @Nullable QueryError error,
-    long dependencyHash) {}
+    long dependencyHash, long checkedEpochMs) {}

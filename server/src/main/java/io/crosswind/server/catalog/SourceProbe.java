@@ -42,6 +42,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import java.time.Instant;
 
 /**
  * Asks a source, after a query's submission, for what no statement of the query may verify: whether
@@ -69,6 +70,8 @@ public final class SourceProbe {
   /** Equal requests are sent at most this often, and the queries in between share the next. */
   private static final Duration SHARING_INTERVAL = Duration.ofMillis(10);
 
+  private static final int MAX_CONFIRMATION_COUNT = 100_000;
+
   /** {@code identity} is that of the server's {@code source} in the caller's catalog. */
   public record Request(
       String source, String server, SourceProfile.Identity identity, List<TableVersion> tables) {}
@@ -79,6 +82,9 @@ public final class SourceProbe {
   /** Asks any node whether {@code server} answers it, or accepts its login. */
   public record PingRequest(String server, boolean needsLogin) {}
 
+  private record ProvenTable(String source, TableName name, long definitionHash) {
+ ProvenTable(String source, TableVersion table) { this(source, table.name(), table.definitionHash()); } }
+
   private final Membership membership;
   private final Exchange exchange;
   private final SourceGateway gateway;
@@ -88,6 +94,10 @@ public final class SourceProbe {
       new ConcurrentHashMap<>();
   private final Cache<Request, Boolean> recentRequests =
       Caffeine.newBuilder().expireAfterWrite(SHARING_INTERVAL).executor(Runnable::run).build();
+
+  /** When this node sent the latest request that confirmed each table. */
+  private final Cache<ProvenTable, Long> confirmationEpochMillis =
+      Caffeine.newBuilder().maximumSize(MAX_CONFIRMATION_COUNT).executor(Runnable::run).build();
 
   SourceProbe(
       Membership membership,
@@ -163,6 +173,25 @@ public final class SourceProbe {
   }
 
   /**
+   * Returns the oldest of the times at which this node last knew the proofs of {@code tables} to
+   * hold; empty if an earlier release stored one of them.
+   */
+  public Optional<Instant> findProofTime(String source, List<TableVersion> tables) {
+    return tables.stream()
+        .map(table -> getProofEpochMillis(new ProvenTable(source, table)))
+        .min(Long::compare)
+        .filter(epochMillis -> epochMillis > 0)
+        .map(Instant::ofEpochMilli);
+  }
+
+  private long getProofEpochMillis(ProvenTable table) {
+    return checksBySource.apply(table.source()).stream()
+        .filter(check -> check.isProven() && check.declaration().table().equals(table.name()) && check.declaration().definitionHash() == table.definitionHash())
+        .mapToLong(PartitionCheck::checkedEpochMs)
+        .reduce(confirmationEpochMillis.asMap().getOrDefault(table, 0L), Math::max);
+  }
+
+  /**
    * Returns the server's answer to a request that is sent after this call. A request with tables
    * fails if the server is reachable and gets no gateway.
    */
@@ -187,13 +216,18 @@ public final class SourceProbe {
                               listReachingNodes(
                                   new PingRequest(request.server(), false), PING_TIMEOUT),
                           Thread::startVirtualThread);
+                  long sentEpochMillis = System.currentTimeMillis();
                   try {
-                    return callGateway(
+                    Response response = callGateway(
                         request,
                         () -> {
                           pingStart.complete(true);
                           return ping.join();
                         });
+                    if (response.isReachable() && response.change() == null) {
+                      request.tables().forEach(table -> confirmationEpochMillis.asMap().merge(new ProvenTable(request.source(), table), sentEpochMillis, Math::max));
+                    }
+                    return response;
                   } finally {
                     pingStart.cancel(false);
                   }

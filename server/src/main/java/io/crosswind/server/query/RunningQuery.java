@@ -1,6 +1,7 @@
 package io.crosswind.server.query;
 
 import io.crosswind.server.batch.BatchSource;
+import java.util.List;
 
 /** A saved query whose rows stream to one client. Closing it before the last row cancels it. */
 public interface RunningQuery extends BatchSource, AutoCloseable {
@@ -10,6 +11,9 @@ public interface RunningQuery extends BatchSource, AutoCloseable {
 
   /** Returns the current report, which is final once {@link #readBatch} has returned null. */
   QueryReport getReport();
+
+  /** Returns the warnings about the result, once {@link #readBatch} has returned. */
+  List<String> listWarnings();
 
   /**
    * Lets a restart return whole rows of an edited {@code tables} entry or view in its previous row

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import io.crosswind.server.query.SnapshotReport;
 
 /** The JSON form of reports, shared by the HTTP API and the system tables. */
 public final class ApiJson {
@@ -44,6 +45,14 @@ public final class ApiJson {
             ? 1
             : Math.floor(1000.0 * elapsedMillis / (elapsedMillis + Math.max(1, remainingMillis)))
                 / 1000);
+    SnapshotReport.listWarnings(report.snapshots()).forEach(json.putArray("warnings")::add);
+    for (JsonNode snapshot : json.path("snapshots")) {
+      for (String field : List.of("snapshot", "taken_at")) {
+        if (snapshot.path(field).asText().isEmpty()) {
+          ((ObjectNode) snapshot).putNull(field);
+        }
+      }
+    }
     for (JsonNode planSwitch : json.path("switches")) {
       if (planSwitch.hasNonNull("kind")) {
         ((ObjectNode) planSwitch).put("kind", Ascii.toLowerCase(planSwitch.get("kind").asText()));

@@ -237,14 +237,15 @@ public final class QueryDispatcher {
     return parameters;
   }
 
-  /** Starts a query whose rows stream to {@code portal}. {@code reporter} gets the two notices. */
+  /** Starts a query whose rows stream to {@code portal}. {@code reporter} gets the two notices, and {@code warner} the warnings, before the first row. */
   RowStream startQuery(
       Client client,
       QueryRequest request,
       TemporaryTables temporaryTables,
       Portal portal,
       CancellationToken cancellation,
-      Consumer<String> reporter) {
+      Consumer<String> reporter,
+      Consumer<String> warner) {
     QueryRequest authorized = requests.authorizeRequest(client, request);
     if (authorized.query().tables().isEmpty()) {
 
@@ -280,7 +281,7 @@ public final class QueryDispatcher {
               "%s actual_ms=%d plan_switches=%d"
                   .formatted(estimate, report.actualMs(), report.switches().size()));
         };
-    return new RowStream(running, cancellation, running::close, endListener);
+    return new RowStream(running, cancellation, running::close, () -> running.listWarnings().forEach(warner), endListener);
   }
 
   List<String> explainQuery(

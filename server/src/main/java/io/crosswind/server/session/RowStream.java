@@ -26,6 +26,7 @@ final class RowStream implements AutoCloseable {
   private BatchSource source;
   private final CancellationToken cancellation;
   private Runnable closeAction;
+  private Runnable startListener;
   private Runnable endListener;
   private @Nullable CompletableFuture<Optional<Batch>> nextBatch;
   private @Nullable Batch batch;
@@ -34,15 +35,17 @@ final class RowStream implements AutoCloseable {
   private boolean hasTransferredRows;
 
   RowStream(BatchSource source, CancellationToken cancellation, Runnable closeAction) {
-    this(source, cancellation, closeAction, () -> {});
+    this(source, cancellation, closeAction, () -> {}, () -> {});
   }
 
-  /** {@code endListener} runs on the reading thread once {@code source} has no more rows. */
+  /** The listeners run on the reading thread: {@code startListener} after the first read of {@code source}, and {@code endListener} once it has no more rows. */
   RowStream(
       BatchSource source,
       CancellationToken cancellation,
       Runnable closeAction,
+      Runnable startListener,
       Runnable endListener) {
+    this.startListener = startListener;
     this.endListener = endListener;
     this.source = source;
     this.cancellation = cancellation;
@@ -68,6 +71,8 @@ final class RowStream implements AutoCloseable {
               nextBatch == null ? source.readBatch() : cancellation.await(nextBatch).orElse(null);
           nextBatch = null;
           nextRow = 0;
+          startListener.run();
+          startListener = () -> {};
         }
         if (batch == null) {
           finishRows();
@@ -145,6 +150,7 @@ final class RowStream implements AutoCloseable {
       // The portal may outlive its query, which retains a plan and a catalog.
       source = () -> null;
       closeAction = () -> {};
+      startListener = () -> {};
       endListener = () -> {};
     }
   }

@@ -499,7 +499,8 @@ public final class Session implements AutoCloseable {
           transaction.getTables(),
           portal,
           cancellation,
-          reporter);
+          reporter,
+          message -> notices.accept(new Notice("WARNING", SQL_STATE_WARNING, message)));
     }
   }
 

@@ -18,6 +18,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.util.Objects;
+import java.util.stream.Stream;
+import com.fasterxml.jackson.databind.JsonNode;
 
 /** Shows the known issues of what a node cannot learn from a source. */
 class IncompleteCatalogTest {
@@ -61,6 +69,47 @@ class IncompleteCatalogTest {
           "ALTER TABLE parcels DROP CONSTRAINT own; INSERT INTO parcels VALUES ('eu')");
     }
     assertThat(node.query(sql)).isNotEqualTo("1");
+  }
+
+  @Test
+  void queryThatSkipsAnUnreachableSourceNamesItsLastProof() throws Exception {
+    String sql = "SELECT count(*) FROM parcels WHERE region = 'eu'";
+    startNode(PARTITIONED_TABLE);
+    awaitAnswer("SELECT count(*) FROM parcels", "2");
+    Instant confirmationTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+    assertThat(listWarnings(sql)).isEmpty();
+    disconnectSource("us");
+    Instant outageTime = Instant.now();
+    awaitAnswer("TABLE us.parcels", "(?s)\\w{5} .*");
+
+    List<String> warnings = listWarnings(sql);
+    JsonNode report = node.submitQuery(sql);
+
+    assertThat(report.path("snapshots").findValuesAsText("source")).containsExactly("eu", "us");
+    JsonNode proof = report.path("snapshots").get(1);
+    assertThat(proof.path("snapshot").isNull()).isTrue();
+    String proofTime = proof.path("taken_at").asText();
+    assertThat(Instant.parse(proofTime)).isBetween(confirmationTime, outageTime);
+    assertThat(warnings).singleElement().asString().contains("\"us\" is unreachable", proofTime);
+    assertThat(report.path("warnings")).map(JsonNode::asText).isEqualTo(warnings);
+    assertThat(listWarnings(sql + " GROUP BY weight HAVING weight < 0")).isEqualTo(warnings);
+
+    // After a restart, the node knows only the time of the import.
+    node.close();
+    startNode(PARTITIONED_TABLE);
+    awaitAnswer(sql, "1");
+    assertThat(Instant.parse(node.submitQuery(sql).at("/snapshots/1/taken_at").asText()))
+        .isBefore(outageTime);
+  }
+
+  private List<String> listWarnings(String sql) throws SQLException {
+    try (Connection connection = node.connect("options=-c%20crosswind.notices%3Doff");
+        var statement = connection.createStatement()) {
+      statement.execute(sql);
+      return Stream.iterate(statement.getWarnings(), Objects::nonNull, SQLWarning::getNextWarning)
+          .map(SQLWarning::getMessage)
+          .toList();
+    }
   }
 
   @Test

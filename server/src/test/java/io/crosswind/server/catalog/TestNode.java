@@ -15,6 +15,12 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 
 /** One node in this JVM. Each source is a database of the same name on one server. */
 public final class TestNode implements AutoCloseable {
@@ -22,6 +28,7 @@ public final class TestNode implements AutoCloseable {
   private final String baseConfiguration;
   private final Node node;
   private final int sqlPort;
+  private final int httpPort;
 
   public TestNode(Path directory, TestPostgres server, List<String> sources, String sections)
       throws IOException {
@@ -30,6 +37,7 @@ public final class TestNode implements AutoCloseable {
         TestConfigs.createConfig(directory, 1, formatSources(server, sources) + sections);
     baseConfiguration = Files.readString(file);
     sqlPort = config.getNode("n0").sqlPort();
+    httpPort = config.getNode("n0").httpPort();
     node = Node.start(config, "n0", Files.createDirectories(directory.resolve("data")));
     TestPostgres.waitUntil(() -> query("SELECT 1").equals("1"));
   }
@@ -78,6 +86,19 @@ public final class TestNode implements AutoCloseable {
       return String.join("; ", TestCluster.queryRows(connection, sql));
     } catch (SQLException failure) {
       return failure.getSQLState() + " " + failure.getMessage();
+    }
+  }
+
+  /** Runs {@code sql} over HTTP, and returns its final report. */
+  JsonNode submitQuery(String sql) throws IOException, InterruptedException {
+    var mapper = new ObjectMapper();
+    String url = "http://127.0.0.1:%d/v1/queries".formatted(httpPort);
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      HttpRequest submission = HttpRequest.newBuilder(URI.create(url)).header("Content-Type", "application/json")
+          .POST(HttpRequest.BodyPublishers.ofString(mapper.createObjectNode().put("sql", sql).toString())).build();
+      String id = mapper.readTree(client.send(submission, BodyHandlers.ofString()).body()).path("id").asText();
+      HttpRequest read = HttpRequest.newBuilder(URI.create(url + "/" + id + "?wait_ms=30000")).build();
+      return mapper.readTree(client.send(read, BodyHandlers.ofString()).body());
     }
   }
 

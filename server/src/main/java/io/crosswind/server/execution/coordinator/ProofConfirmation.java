@@ -19,29 +19,31 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
+import java.util.ArrayList;
+import java.util.function.Function;
+import io.crosswind.server.query.SnapshotReport;
 
 /**
  * Confirms, while an execution runs, the constraints by which its plans skip partitions. A source
- * that is unreachable keeps its last proof, so that it fails only the queries that read it.
+ * that is unreachable keeps its last proof, so that it fails only the queries that read it. The report of the others names that source and the time of its proof.
  *
  * @param responses by source
+ * @param lastProofs gives the report's entry for a source that does not confirm its proofs
  */
-record ProofConfirmation(Map<String, CompletableFuture<SourceProbe.Response>> responses) {
+record ProofConfirmation(Map<String, CompletableFuture<SourceProbe.Response>> responses, Function<String, SnapshotReport> lastProofs) {
+  static final ProofConfirmation NONE = new ProofConfirmation(Map.of(), source -> SnapshotReport.ofProof(source, null));
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   static ProofConfirmation start(AnalyzedQuery query, CoordinatorServices services) {
     Map<String, CompletableFuture<SourceProbe.Response>> responses = new TreeMap<>();
-    mapProvenPartitions(query, services)
-        .forEach((source, tables) -> {
+    SourceProbe probe = services.catalogService().getSourceProbe();
+    Map<String, List<TableVersion>> tablesBySource = mapProvenPartitions(query, services);
+    tablesBySource.forEach((source, tables) -> {
           var identity = requireNonNull(query.catalog().sources().get(source)).identity();
-          responses.put(
-              source,
-              services
-                  .catalogService()
-                  .getSourceProbe()
-                  .sendRequest(new SourceProbe.Request(source, source, identity, tables)));
+          responses.put(source, probe.sendRequest(new SourceProbe.Request(source, source, identity, tables)));
         });
-    return new ProofConfirmation(responses);
+    return new ProofConfirmation(responses, source -> SnapshotReport.ofProof(source, probe.findProofTime(source, requireNonNull(tablesBySource.get(source))).orElse(null)));
   }
 
   /**
@@ -79,8 +81,11 @@ record ProofConfirmation(Map<String, CompletableFuture<SourceProbe.Response>> re
   /**
    * Blocks, and throws if a partition has changed. A source for which {@code hasReadSource} becomes
    * true is no longer awaited, because a statement has verified its proofs.
+   *
+   * @return the last proofs of the sources that are unreachable
    */
-  void awaitResponses(Predicate<String> hasReadSource, CancellationToken cancellation) {
+  List<SnapshotReport> awaitResponses(Predicate<String> hasReadSource, CancellationToken cancellation) {
+    List<SnapshotReport> unconfirmedProofs = new ArrayList<>();
     responses.forEach((source, response) -> {
       while (!response.isDone()) {
         if (hasReadSource.test(source)) {
@@ -89,11 +94,16 @@ record ProofConfirmation(Map<String, CompletableFuture<SourceProbe.Response>> re
         cancellation.await(
             Timeouts.completeOnTimeout(response.thenApply(_ -> true), false, POLL_INTERVAL));
       }
-      QueryError change = cancellation.await(response).change();
+      SourceProbe.Response answer = cancellation.await(response);
+      QueryError change = answer.change();
       if (change != null) {
         throw new QueryException(change);
       }
+      if (!answer.isReachable()) {
+        unconfirmedProofs.add(lastProofs.apply(source));
+      }
     });
+    return unconfirmedProofs;
   }
 
   Optional<String> findChangedSource() {

@@ -31,6 +31,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import io.crosswind.server.query.SnapshotReport;
+import java.util.stream.Stream;
 
 /**
  * This node's attempt at one query. It starts a new execution when one is lost or its schema has
@@ -64,7 +66,8 @@ final class QueryAttempt {
   private Timeouts.@Nullable Timeout timeout;
   private volatile PlannedQuery query;
   private volatile Execution execution;
-  private volatile ProofConfirmation proofConfirmation = new ProofConfirmation(Map.of());
+  private volatile ProofConfirmation proofConfirmation = ProofConfirmation.NONE;
+  private volatile List<SnapshotReport> unconfirmedProofs = List.of();
   private volatile ExecutionSummary abandonedWork = ExecutionSummary.EMPTY;
   private volatile long rowCount;
   private boolean hasLostNode;
@@ -165,6 +168,7 @@ final class QueryAttempt {
         new ResultReader(execution, services.worker(), context.storedAttempt() == 0);
     ProofConfirmation confirmation = ProofConfirmation.start(query.request().query(), services);
     proofConfirmation = confirmation;
+    unconfirmedProofs = List.of();
     Predicate<String> hasReadSource = execution::hasReadSource;
     long maxResultMb = services.config().get().limits().maxResultMb();
     return new BatchSource() {
@@ -175,7 +179,7 @@ final class QueryAttempt {
       public @Nullable Batch readBatch() {
         cancellation.throwIfCancelled();
         if (readRowCount == 0) {
-          confirmation.awaitResponses(hasReadSource, cancellation);
+          unconfirmedProofs = confirmation.awaitResponses(hasReadSource, cancellation);
         }
         Batch batch = reader.readBatch();
         if (batch != null) {
@@ -306,7 +310,7 @@ final class QueryAttempt {
         end == null ? null : Objects.requireNonNullElse(deliveryMillis, end.actualMillis()),
         rowCount,
         end == null ? null : end.error(),
-        summary.snapshots(),
+        Stream.concat(summary.snapshots().stream(), listUnconfirmedProofs(summary).stream()).toList(),
         summary.stages(),
         summary.switches(),
         Math.round(
@@ -314,6 +318,19 @@ final class QueryAttempt {
         savedReport.skippedSources(),
         end == null ? Math.round(execution.predictRemainingSeconds() * 1e3) : null,
         savedReport.access());
+  }
+
+  /** Returns the report's warnings, which are complete once the first row has been read. */
+  List<String> listWarnings() {
+    return unconfirmedProofs.isEmpty() ? List.of() : SnapshotReport.listWarnings(listUnconfirmedProofs(execution.summarize()));
+  }
+
+  /** A statement at a replica verifies its source's proofs, and a skipped source needs none. */
+  private List<SnapshotReport> listUnconfirmedProofs(ExecutionSummary summary) {
+    return unconfirmedProofs.stream()
+        .filter(proof -> !savedReport.skippedSources().contains(proof.source())
+            && summary.snapshots().stream().noneMatch(snapshot -> snapshot.source().equals(proof.source())))
+        .toList();
   }
 
   private Optional<PlannedQuery> planRestart(QueryError cause) {

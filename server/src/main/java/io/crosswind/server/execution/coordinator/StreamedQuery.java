@@ -69,6 +69,11 @@ final class StreamedQuery implements RunningQuery {
   }
 
   @Override
+  public List<String> listWarnings() {
+    return attempt.listWarnings();
+  }
+
+  @Override
   public void allowRestoredRowTypes() {
     allowsRestoredRowTypes = true;
   }
