@@ -6,7 +6,7 @@
 
 **Cause.** The cast reads the transaction time of the PostgreSQL that evaluates it.
 
-**Fix.** `ClockWords` replaces the four words with the query's time before the cast, if its operand has a constant or parameter with one, or derives
+**Fix.** `RelativeTimeLiterals` replaces the four words with the query's time before the cast, if its operand has a constant or parameter with one, or derives
 from one. bug-exactness-30.md to bug-exactness-32.md describe three regressions of its first form.
 
 A stored word kept its stage's time, because only a node could evaluate the replacement. It now uses the collation "C", so it runs at sources,

@@ -7,7 +7,7 @@ source's clock, such a query failed with 0A000.
 
 **Cause.** The fix of clients-64 rewrote all casts from text if any constant was a clock word.
 
-**Fix.** `ClockWords` follows such constants through expressions and operators, and rewrites only the casts that they can reach. This also covers the
+**Fix.** `RelativeTimeLiterals` follows such constants through expressions and operators, and rewrites only the casts that they can reach. This also covers the
 elements of a constant text array.
 
 **Test.** `CasesTest` with `cases/clock-words.sql`.

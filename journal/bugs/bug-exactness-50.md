@@ -7,7 +7,7 @@ A self-join of such a view failed with 0A000, even if it read no clock.
 
 **Cause.** The fix of exactness-33 matched any constant below a cast, and dropped the view's definition, so that `now()` was not bound either.
 
-**Fix.** `ClockViews` follows a word only through COALESCE, results of CASE and `||`. Such a view keeps its definition, in which `ClockWordCasts` binds the word.
+**Fix.** `ClockViews` follows a word only through COALESCE, results of CASE and `||`. That was later replaced by the one rule in bug-clients-64.md.
 
 Later, case conversions and trims were added, as in `lower('NOW')::timestamptz`.
 

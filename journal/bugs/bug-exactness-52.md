@@ -6,7 +6,7 @@
 
 **Cause.** The fix of exactness-30 followed only an aggregate's direct arguments, but every argument of a function.
 
-**Fix.** `ClockWords` follows the keys of WITHIN GROUP, and skips JSON keys and paths.
+**Fix.** `RelativeTimeLiterals` follows the keys of WITHIN GROUP, and skips JSON keys and paths.
 
 **Test.** `CasesTest` with `cases/clock-words.sql`.
 

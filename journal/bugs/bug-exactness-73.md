@@ -4,7 +4,7 @@
 
 **How it showed.** `day > (SELECT value FROM settings)::date` took up to 2.4 s for 400,000 rows, instead of 0.3 s.
 
-**Cause.** `ClockWords` cannot repeat a subquery in its guard, so each row ran four `regexp_replace` calls.
+**Cause.** `RelativeTimeLiterals` cannot repeat a subquery in its guard, so each row ran four `regexp_replace` calls.
 
 **Fix.** If the text is uncorrelated and not volatile, the replacement is a subquery too, which PostgreSQL evaluates once.
 

@@ -49,7 +49,7 @@ public final class ClockBinder {
   /** Binds the clock of a query that runs without a plan, and keeps its parameters. */
   public static Relation bindQuery(Relation query, VariableAllocator allocator, QueryClock clock) {
     var binder = new ClockBinder(clock);
-    return ClockWords.rewriteCasts(
+    return RelativeTimeLiterals.rewriteCasts(
         Relations.rewriteScalars(query, binder::bindCall),
         allocator,
         binder::readClock,

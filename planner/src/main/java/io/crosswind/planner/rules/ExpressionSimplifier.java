@@ -99,7 +99,7 @@ final class ExpressionSimplifier {
           when kind == SubqueryKind.SCALAR
               && input.equals(Values.SINGLE_ROW)
               && !returnsSets
-              && !ClockWords.isSubqueryReplacement(assignments.getFirst().value())
+              && !RelativeTimeLiterals.isSubqueryReplacement(assignments.getFirst().value())
               && !Scalars.isVolatile(assignments.getFirst().value()) ->
           keepType(assignments.getFirst().value(), node);
       default -> node;

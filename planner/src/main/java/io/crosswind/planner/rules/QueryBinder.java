@@ -68,7 +68,7 @@ public final class QueryBinder {
                 VolatileWindowKeys.resolveReferences(request.relation()), binder::bindNode),
             binder::bindScan);
     relation =
-        ClockWords.rewriteCasts(
+        RelativeTimeLiterals.rewriteCasts(
             relation, allocator, binder.clock::readClock, binder.sourceClockTables.isEmpty());
     binder.checkClocks();
     for (Map.Entry<Parameter, Integer> shared : binder.sharedTableIds.entrySet()) {

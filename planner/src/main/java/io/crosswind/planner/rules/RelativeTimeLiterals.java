@@ -33,7 +33,7 @@ import java.util.regex.Pattern;
  * Gives {@code now}, {@code today}, {@code tomorrow} and {@code yesterday} the query's time in a
  * cast from text, which would otherwise read the transaction time of its stage.
  */
-final class ClockWords {
+final class RelativeTimeLiterals {
   /** A clock word, except in a key of a JSON object. */
   private static final Pattern WORD =
       Pattern.compile("(?i)\\b(now|today|tomorrow|yesterday)\\b(?![^\"]*+\"\\s*:)");
@@ -67,7 +67,7 @@ final class ClockWords {
 
   private final Map<Integer, List<Variable>> columnsByTableId = new HashMap<>();
 
-  private ClockWords() {}
+  private RelativeTimeLiterals() {}
 
   /**
    * Rewrites each cast whose operand may contain such a word.
@@ -79,10 +79,10 @@ final class ClockWords {
       VariableAllocator allocator,
       Supplier<Constant> clock,
       boolean canBindStoredText) {
-    if (!Relations.containsScalar(query, ClockWords::isCastToTime)) {
+    if (!Relations.containsScalar(query, RelativeTimeLiterals::isCastToTime)) {
       return query;
     }
-    var words = new ClockWords();
+    var words = new RelativeTimeLiterals();
     int variableCount;
     do {
       variableCount = words.wordVariables.size();
@@ -281,7 +281,7 @@ final class ClockWords {
         !Scalars.isVolatile(text)
             && !Scalars.returnsSet(text)
             && !Scalars.hasSubquery(text)
-            && !Scalars.contains(text, ClockWords::isCastToTime);
+            && !Scalars.contains(text, RelativeTimeLiterals::isCastToTime);
     if (isRepeatable) {
       // Each word has one of these letters, and ISO dates have none.
       sql =
