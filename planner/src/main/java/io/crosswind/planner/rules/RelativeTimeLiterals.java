@@ -72,7 +72,8 @@ final class RelativeTimeLiterals {
   /**
    * Rewrites each cast whose operand may contain such a word.
    *
-   * @param canBindStoredText false if the query has a source's clock, so that a word in an operand that derives from no constant is an error
+   * @param canBindStoredText false if the query has a source's clock, so that a word in an operand
+   *     that derives from no constant is an error
    */
   static Relation rewriteCasts(
       Relation query,
@@ -100,7 +101,12 @@ final class RelativeTimeLiterals {
             return node;
           }
           if (Types.isArray(text.type())) {
-            text = new Call(Routine.ofCast(Routine.TEXT_CAST, Types.getBaseName(text.type()), Volatility.STABLE), List.of(text), Types.TEXT);
+            text =
+                new Call(
+                    Routine.ofCast(
+                        Routine.TEXT_CAST, Types.getBaseName(text.type()), Volatility.STABLE),
+                    List.of(text),
+                    Types.TEXT);
           }
           Routine cast = Routine.ofCast(Routine.TEXT_CAST, "text", routine.volatility());
           if (!hasConstantWord && !canBindStoredText) {
@@ -144,7 +150,8 @@ final class RelativeTimeLiterals {
 
   private static boolean isCastToTime(Scalar node) {
     return node instanceof Call(var routine, var arguments, var type)
-        && (routine.implementation().equals(Routine.TEXT_CAST) || routine.implementation().equals(Routine.ARRAY_CAST))
+        && (routine.implementation().equals(Routine.TEXT_CAST)
+            || routine.implementation().equals(Routine.ARRAY_CAST))
         && Types.isString(Types.getElementType(arguments.getFirst().type()))
         && (DATE_TYPE.matcher(type.name()).matches() || TIME_TYPE.matcher(type.name()).matches());
   }
@@ -301,7 +308,8 @@ final class RelativeTimeLiterals {
     return new Template(
         List.of(
             Scalars.STRICT_TEMPLATE_PREFIX + "regexp_replace((",
-            ")::text COLLATE \"C\", '^.*[[:<:]](now|today|tomorrow|yesterday)[[:>:]].*$', '%s', 'i')), '')".formatted(STORED_WORD_MESSAGE)),
+            ")::text COLLATE \"C\", '^.*[[:<:]](now|today|tomorrow|yesterday)[[:>:]].*$', '%s', 'i')), '')"
+                .formatted(STORED_WORD_MESSAGE)),
         List.of(text),
         List.of(),
         Types.TEXT);

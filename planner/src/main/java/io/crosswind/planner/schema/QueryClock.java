@@ -84,8 +84,8 @@ public record QueryClock(Instant transactionTime, Instant statementTime) {
   /** Returns a view's {@code definition} with a constant in place of each clock call. */
   public String bindDefinition(String definition) {
     return CLOCK_CALL
-            .matcher(definition)
-            .replaceAll(match -> Matcher.quoteReplacement(formatValue(match)));
+        .matcher(definition)
+        .replaceAll(match -> Matcher.quoteReplacement(formatValue(match)));
   }
 
   /**

@@ -20,4 +20,5 @@ public record PartitionCheck(
     Map<String, ValueType> expressionTypes,
     boolean isProven,
     @Nullable QueryError error,
-    long dependencyHash, long checkedEpochMs) {}
+    long dependencyHash,
+    long checkedEpochMs) {}

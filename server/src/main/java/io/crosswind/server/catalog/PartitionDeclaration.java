@@ -134,7 +134,12 @@ public record PartitionDeclaration(
         .findFirst()
         .map(check ->
             new PartitionCheck(
-                this, check.expressionTypes(), check.isProven(), null, check.dependencyHash(), System.currentTimeMillis()));
+                this,
+                check.expressionTypes(),
+                check.isProven(),
+                null,
+                check.dependencyHash(),
+                System.currentTimeMillis()));
   }
 
   /** Reads no row. Returns empty if the table no longer has {@link #definitionHash}. */
@@ -152,7 +157,12 @@ public record PartitionDeclaration(
           valueExpression != null && inspector.hasProvenValues(valueExpression, values, timeZone);
       check =
           new PartitionCheck(
-              this, types, isProven, null, inspector.readDependencyHash(listIdentifiers()), System.currentTimeMillis());
+              this,
+              types,
+              isProven,
+              null,
+              inspector.readDependencyHash(listIdentifiers()),
+              System.currentTimeMillis());
     } catch (QueryException failure) {
       String state = failure.getError().sqlState();
       if (!DECLARATION_ERROR_STATES.matcher(state).matches()) {
@@ -161,7 +171,9 @@ public record PartitionDeclaration(
       String message =
           "cannot apply %s to table \"%s\": %s"
               .formatted(subject, table.name(), failure.getMessage());
-      check = new PartitionCheck(this, Map.of(), false, QueryError.of(state, message), 0, System.currentTimeMillis());
+      check =
+          new PartitionCheck(
+              this, Map.of(), false, QueryError.of(state, message), 0, System.currentTimeMillis());
     }
     return Optional.of(check).filter(_ -> inspector.readDefinitionHash() == definitionHash);
   }

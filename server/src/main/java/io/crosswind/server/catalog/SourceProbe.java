@@ -27,6 +27,7 @@ import io.crosswind.server.source.PartitionProof;
 import io.crosswind.server.source.SourceGateway;
 import io.crosswind.server.source.SourceIdentity;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -42,7 +43,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import java.time.Instant;
 
 /**
  * Asks a source, after a query's submission, for what no statement of the query may verify: whether
@@ -83,7 +83,10 @@ public final class SourceProbe {
   public record PingRequest(String server, boolean needsLogin) {}
 
   private record ProvenTable(String source, TableName name, long definitionHash) {
- ProvenTable(String source, TableVersion table) { this(source, table.name(), table.definitionHash()); } }
+    ProvenTable(String source, TableVersion table) {
+      this(source, table.name(), table.definitionHash());
+    }
+  }
 
   private final Membership membership;
   private final Exchange exchange;
@@ -186,7 +189,10 @@ public final class SourceProbe {
 
   private long getProofEpochMillis(ProvenTable table) {
     return checksBySource.apply(table.source()).stream()
-        .filter(check -> check.isProven() && check.declaration().table().equals(table.name()) && check.declaration().definitionHash() == table.definitionHash())
+        .filter(check ->
+            check.isProven()
+                && check.declaration().table().equals(table.name())
+                && check.declaration().definitionHash() == table.definitionHash())
         .mapToLong(PartitionCheck::checkedEpochMs)
         .reduce(confirmationEpochMillis.asMap().getOrDefault(table, 0L), Math::max);
   }
@@ -218,14 +224,23 @@ public final class SourceProbe {
                           Thread::startVirtualThread);
                   long sentEpochMillis = System.currentTimeMillis();
                   try {
-                    Response response = callGateway(
-                        request,
-                        () -> {
-                          pingStart.complete(true);
-                          return ping.join();
-                        });
+                    Response response =
+                        callGateway(
+                            request,
+                            () -> {
+                              pingStart.complete(true);
+                              return ping.join();
+                            });
                     if (response.isReachable() && response.change() == null) {
-                      request.tables().forEach(table -> confirmationEpochMillis.asMap().merge(new ProvenTable(request.source(), table), sentEpochMillis, Math::max));
+                      request
+                          .tables()
+                          .forEach(table ->
+                              confirmationEpochMillis
+                                  .asMap()
+                                  .merge(
+                                      new ProvenTable(request.source(), table),
+                                      sentEpochMillis,
+                                      Math::max));
                     }
                     return response;
                   } finally {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 public record SnapshotReport(
     String source, String server, String snapshot, String takenAt, @Nullable String replayLsn) {
   public static SnapshotReport ofProof(String source, @Nullable Instant proofTime) {
-    return new SnapshotReport(source, source, "", proofTime == null ? "" : proofTime.toString(), null);
+    return new SnapshotReport(
+        source, source, "", proofTime == null ? "" : proofTime.toString(), null);
   }
 
   /** Returns one warning for each proof among {@code snapshots}. */
@@ -26,7 +27,8 @@ public record SnapshotReport(
         .filter(SnapshotReport::isProof)
         .map(proof ->
             "source \"%s\" is unreachable, so its partitions were skipped by constraints that were last confirmed at %s"
-                .formatted(proof.source, proof.takenAt.isEmpty() ? "an unknown time" : proof.takenAt))
+                .formatted(
+                    proof.source, proof.takenAt.isEmpty() ? "an unknown time" : proof.takenAt))
         .toList();
   }
 

@@ -7,12 +7,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.telemetry.ClusterStatus;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import io.crosswind.server.query.SnapshotReport;
 
 /** The JSON form of reports, shared by the HTTP API and the system tables. */
 public final class ApiJson {

@@ -237,7 +237,10 @@ public final class QueryDispatcher {
     return parameters;
   }
 
-  /** Starts a query whose rows stream to {@code portal}. {@code reporter} gets the two notices, and {@code warner} the warnings, before the first row. */
+  /**
+   * Starts a query whose rows stream to {@code portal}. {@code reporter} gets the two notices, and
+   * {@code warner} the warnings, before the first row.
+   */
   RowStream startQuery(
       Client client,
       QueryRequest request,
@@ -281,7 +284,12 @@ public final class QueryDispatcher {
               "%s actual_ms=%d plan_switches=%d"
                   .formatted(estimate, report.actualMs(), report.switches().size()));
         };
-    return new RowStream(running, cancellation, running::close, () -> running.listWarnings().forEach(warner), endListener);
+    return new RowStream(
+        running,
+        cancellation,
+        running::close,
+        () -> running.listWarnings().forEach(warner),
+        endListener);
   }
 
   List<String> explainQuery(

@@ -38,7 +38,10 @@ final class RowStream implements AutoCloseable {
     this(source, cancellation, closeAction, () -> {}, () -> {});
   }
 
-  /** The listeners run on the reading thread: {@code startListener} after the first read of {@code source}, and {@code endListener} once it has no more rows. */
+  /**
+   * The listeners run on the reading thread: {@code startListener} after the first read of {@code
+   * source}, and {@code endListener} once it has no more rows.
+   */
   RowStream(
       BatchSource source,
       CancellationToken cancellation,

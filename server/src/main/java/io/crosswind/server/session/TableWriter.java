@@ -258,7 +258,8 @@ final class TableWriter {
           !boundClause.equals(conflictClause)
               || !editor.get().bindStatement(boundClause).equals(boundClause));
       TableEditor writer =
-          selectEditor(portal, table, conflictClause, boundClause, WriteClock.hasCastOfNow(boundClause));
+          selectEditor(
+              portal, table, conflictClause, boundClause, WriteClock.hasCastOfNow(boundClause));
       queryRows.accept((batch, _, _) -> {
         collector.accept(batch);
         memory.addBytes(batch.getByteCount());
@@ -405,7 +406,8 @@ final class TableWriter {
    * @param datedSql {@code sql} after {@link RelativeDays}
    * @param parsesNow whether the write may convert the text "now" to a time as it runs
    */
-  private TableEditor selectEditor(Portal portal, TemporaryTable table, String sql, String datedSql, boolean parsesNow) {
+  private TableEditor selectEditor(
+      Portal portal, TemporaryTable table, String sql, String datedSql, boolean parsesNow) {
     TableEditor current = editor.get().withClock(portal.clock);
     if (parsesNow) {
       transaction.getClock().recordOwnClock("a write that converts the text 'now' to a time");
@@ -453,7 +455,10 @@ final class TableWriter {
               : 0;
       String sql = copy.text().sql();
       TableEditor current =
-          selectEditor(portal, table, sql,
+          selectEditor(
+              portal,
+              table,
+              sql,
               sql,
               WriteClock.hasNowField(data, table) || WriteClock.hasNowLiteral(sql));
       Command command =
@@ -487,7 +492,9 @@ final class TableWriter {
             .toList();
     // A column list has a symbol after each name.
     return IntStream.range(1, options.size())
-        .filter(index -> options.get(index - 1).isIdentifier() && options.get(index - 1).value().equals("encoding"))
+        .filter(index ->
+            options.get(index - 1).isIdentifier()
+                && options.get(index - 1).value().equals("encoding"))
         .mapToObj(options::get)
         .filter(name -> name.kind() != SqlToken.Kind.SYMBOL)
         .allMatch(name -> name.value().replaceAll("[^\\p{Alnum}]", "").matches("(?i)utf8|unicode"));
@@ -547,7 +554,12 @@ final class TableWriter {
                     .get()
                     .inferParameterTypes(table, text, resolveParameterTypes(portals.getFirst())));
     TableEditor current =
-        selectEditor(portals.getFirst(), table, change.text().sql(), datedSql, WriteClock.hasCastOfNow(datedSql));
+        selectEditor(
+            portals.getFirst(),
+            table,
+            change.text().sql(),
+            datedSql,
+            WriteClock.hasCastOfNow(datedSql));
     String sql = current.bindStatement(datedSql);
     List<List<@Nullable String>> values =
         portals.stream()

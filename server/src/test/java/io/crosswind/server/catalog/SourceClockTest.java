@@ -84,7 +84,9 @@ class SourceClockTest {
   @ParameterizedTest
   @ValueSource(strings = {"direct_word", "known_days", "labels"})
   void otherViewHasTheClockOfTheQuery(String view) {
-    assertThat(node.query("SELECT x.at = y.at AND y.at = now() FROM a.%1$s x, a.%1$s y".formatted(view)))
+    assertThat(
+            node.query(
+                "SELECT x.at = y.at AND y.at = now() FROM a.%1$s x, a.%1$s y".formatted(view)))
         .isEqualTo("t");
   }
 

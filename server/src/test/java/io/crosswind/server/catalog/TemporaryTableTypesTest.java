@@ -655,10 +655,12 @@ class TemporaryTableTypesTest {
     try (Connection connection = node.connect("");
         var statement = connection.createStatement()) {
       // Only the first statement of a transaction has one time for both functions.
-      statement.execute("CREATE TEMP TABLE log (at timestamptz CHECK (at = statement_timestamp()), note text DEFAULT 'LEAST(LEAST(now()))')");
+      statement.execute(
+          "CREATE TEMP TABLE log (at timestamptz CHECK (at = statement_timestamp()), note text DEFAULT 'LEAST(LEAST(now()))')");
       statement.execute("INSERT INTO log VALUES (now())");
       statement.execute("ALTER TABLE log ALTER at TYPE timestamptz USING now()");
-      statement.execute("ALTER TABLE log ADD added timestamptz DEFAULT pg_catalog.statement_timestamp() CHECK (added = now())");
+      statement.execute(
+          "ALTER TABLE log ADD added timestamptz DEFAULT pg_catalog.statement_timestamp() CHECK (added = now())");
       assertThat(
               TestCluster.queryRows(
                   connection,

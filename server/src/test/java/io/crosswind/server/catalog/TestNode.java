@@ -2,6 +2,8 @@ package io.crosswind.server.catalog;
 
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.TestConfigs;
@@ -9,18 +11,16 @@ import io.crosswind.server.node.Node;
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodyHandlers;
 
 /** One node in this JVM. Each source is a database of the same name on one server. */
 public final class TestNode implements AutoCloseable {
@@ -94,10 +94,20 @@ public final class TestNode implements AutoCloseable {
     var mapper = new ObjectMapper();
     String url = "http://127.0.0.1:%d/v1/queries".formatted(httpPort);
     try (HttpClient client = HttpClient.newHttpClient()) {
-      HttpRequest submission = HttpRequest.newBuilder(URI.create(url)).header("Content-Type", "application/json")
-          .POST(HttpRequest.BodyPublishers.ofString(mapper.createObjectNode().put("sql", sql).toString())).build();
-      String id = mapper.readTree(client.send(submission, BodyHandlers.ofString()).body()).path("id").asText();
-      HttpRequest read = HttpRequest.newBuilder(URI.create(url + "/" + id + "?wait_ms=30000")).build();
+      HttpRequest submission =
+          HttpRequest.newBuilder(URI.create(url))
+              .header("Content-Type", "application/json")
+              .POST(
+                  HttpRequest.BodyPublishers.ofString(
+                      mapper.createObjectNode().put("sql", sql).toString()))
+              .build();
+      String id =
+          mapper
+              .readTree(client.send(submission, BodyHandlers.ofString()).body())
+              .path("id")
+              .asText();
+      HttpRequest read =
+          HttpRequest.newBuilder(URI.create(url + "/" + id + "?wait_ms=30000")).build();
       return mapper.readTree(client.send(read, BodyHandlers.ofString()).body());
     }
   }

@@ -10,13 +10,13 @@ import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.util.PSQLException;
-import java.util.List;
 
 /** Runs the same statements on a node and on one PostgreSQL that holds all tables. */
 class TemporaryTableTest {
@@ -103,10 +103,19 @@ class TemporaryTableTest {
   void copyStripsAByteOrderMarkOnlyFromUtf8() throws Exception {
     try (Connection connection = cluster.connect(0, "ana")) {
       describeOutcome(connection, "CREATE TEMP TABLE t (encoding text)");
-      for (String options : List.of("(ENCODING 'LATIN1')", "CSV ENCODING 'latin1'", "(ENCODING 'utf-8')", "WHERE encoding IS NOT NULL")) {
-        connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY t (encoding) FROM STDIN " + options, new StringReader("\uFEFFa\n"));
+      for (String options :
+          List.of(
+              "(ENCODING 'LATIN1')",
+              "CSV ENCODING 'latin1'",
+              "(ENCODING 'utf-8')",
+              "WHERE encoding IS NOT NULL")) {
+        connection
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyIn("COPY t (encoding) FROM STDIN " + options, new StringReader("\uFEFFa\n"));
       }
-      assertThat(TestCluster.queryRows(connection, "TABLE t")).containsExactly("ï»¿a", "ï»¿a", "a", "a");
+      assertThat(TestCluster.queryRows(connection, "TABLE t"))
+          .containsExactly("ï»¿a", "ï»¿a", "a", "a");
     }
   }
 

@@ -10,28 +10,32 @@ import io.crosswind.server.catalog.SourceProbe;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.source.PartitionProof;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.Predicate;
-import java.util.ArrayList;
 import java.util.function.Function;
-import io.crosswind.server.query.SnapshotReport;
+import java.util.function.Predicate;
 
 /**
  * Confirms, while an execution runs, the constraints by which its plans skip partitions. A source
- * that is unreachable keeps its last proof, so that it fails only the queries that read it. The report of the others names that source and the time of its proof.
+ * that is unreachable keeps its last proof, so that it fails only the queries that read it. The
+ * report of the others names that source and the time of its proof.
  *
  * @param responses by source
  * @param lastProofs gives the report's entry for a source that does not confirm its proofs
  */
-record ProofConfirmation(Map<String, CompletableFuture<SourceProbe.Response>> responses, Function<String, SnapshotReport> lastProofs) {
-  static final ProofConfirmation NONE = new ProofConfirmation(Map.of(), source -> SnapshotReport.ofProof(source, null));
+record ProofConfirmation(
+    Map<String, CompletableFuture<SourceProbe.Response>> responses,
+    Function<String, SnapshotReport> lastProofs) {
+  static final ProofConfirmation NONE =
+      new ProofConfirmation(Map.of(), source -> SnapshotReport.ofProof(source, null));
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -40,10 +44,18 @@ record ProofConfirmation(Map<String, CompletableFuture<SourceProbe.Response>> re
     SourceProbe probe = services.catalogService().getSourceProbe();
     Map<String, List<TableVersion>> tablesBySource = mapProvenPartitions(query, services);
     tablesBySource.forEach((source, tables) -> {
-          var identity = requireNonNull(query.catalog().sources().get(source)).identity();
-          responses.put(source, probe.sendRequest(new SourceProbe.Request(source, source, identity, tables)));
-        });
-    return new ProofConfirmation(responses, source -> SnapshotReport.ofProof(source, probe.findProofTime(source, requireNonNull(tablesBySource.get(source))).orElse(null)));
+      var identity = requireNonNull(query.catalog().sources().get(source)).identity();
+      responses.put(
+          source, probe.sendRequest(new SourceProbe.Request(source, source, identity, tables)));
+    });
+    return new ProofConfirmation(
+        responses,
+        source ->
+            SnapshotReport.ofProof(
+                source,
+                probe
+                    .findProofTime(source, requireNonNull(tablesBySource.get(source)))
+                    .orElse(null)));
   }
 
   /**
@@ -84,7 +96,8 @@ record ProofConfirmation(Map<String, CompletableFuture<SourceProbe.Response>> re
    *
    * @return the last proofs of the sources that are unreachable
    */
-  List<SnapshotReport> awaitResponses(Predicate<String> hasReadSource, CancellationToken cancellation) {
+  List<SnapshotReport> awaitResponses(
+      Predicate<String> hasReadSource, CancellationToken cancellation) {
     List<SnapshotReport> unconfirmedProofs = new ArrayList<>();
     responses.forEach((source, response) -> {
       while (!response.isDone()) {

@@ -19,20 +19,19 @@ import io.crosswind.server.query.QueryState;
 import io.crosswind.server.query.RequestBuilder;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.query.ResultPage;
+import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.query.StageReport;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.crosswind.server.query.SnapshotReport;
-import java.util.stream.Stream;
 
 /**
  * This node's attempt at one query. It starts a new execution when one is lost or its schema has
@@ -310,7 +309,8 @@ final class QueryAttempt {
         end == null ? null : Objects.requireNonNullElse(deliveryMillis, end.actualMillis()),
         rowCount,
         end == null ? null : end.error(),
-        Stream.concat(summary.snapshots().stream(), listUnconfirmedProofs(summary).stream()).toList(),
+        Stream.concat(summary.snapshots().stream(), listUnconfirmedProofs(summary).stream())
+            .toList(),
         summary.stages(),
         summary.switches(),
         Math.round(
@@ -322,14 +322,18 @@ final class QueryAttempt {
 
   /** Returns the report's warnings, which are complete once the first row has been read. */
   List<String> listWarnings() {
-    return unconfirmedProofs.isEmpty() ? List.of() : SnapshotReport.listWarnings(listUnconfirmedProofs(execution.summarize()));
+    return unconfirmedProofs.isEmpty()
+        ? List.of()
+        : SnapshotReport.listWarnings(listUnconfirmedProofs(execution.summarize()));
   }
 
   /** A statement at a replica verifies its source's proofs, and a skipped source needs none. */
   private List<SnapshotReport> listUnconfirmedProofs(ExecutionSummary summary) {
     return unconfirmedProofs.stream()
-        .filter(proof -> !savedReport.skippedSources().contains(proof.source())
-            && summary.snapshots().stream().noneMatch(snapshot -> snapshot.source().equals(proof.source())))
+        .filter(proof ->
+            !savedReport.skippedSources().contains(proof.source())
+                && summary.snapshots().stream()
+                    .noneMatch(snapshot -> snapshot.source().equals(proof.source())))
         .toList();
   }
 

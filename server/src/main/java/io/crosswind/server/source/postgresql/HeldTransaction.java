@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A transaction that stays open on one worker, and runs statements one after the other. It serves
  * where an imported snapshot does not give the same rows: at a server that cannot share snapshots,
- * for foreign tables, whose remote snapshot belongs to the local transaction, and for tables that read {@code now()}.
+ * for foreign tables, whose remote snapshot belongs to the local transaction, and for tables that
+ * read {@code now()}.
  *
  * <p>Each statement runs after a savepoint, so its failure or cancellation keeps the snapshot.
  */

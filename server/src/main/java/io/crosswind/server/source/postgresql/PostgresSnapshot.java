@@ -58,7 +58,10 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
   private final ExporterPool exporters;
   private final @Nullable Export export;
 
-  /** Runs all statements if there is no export, and otherwise those that read foreign tables or the clock. */
+  /**
+   * Runs all statements if there is no export, and otherwise those that read foreign tables or the
+   * clock.
+   */
   private @Nullable HeldTransaction heldTransaction;
 
   private boolean isClosed;
@@ -257,11 +260,15 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
       pipeline.executeOn(worker);
     }
     if (pipeline.hasReadForeignTable()) {
-      requireOneReader(firstForeignReaderId, transaction != null && readsForeignTable ? transaction : pipeline,
+      requireOneReader(
+          firstForeignReaderId,
+          transaction != null && readsForeignTable ? transaction : pipeline,
           "foreign tables were read in two transactions, whose remote snapshots can differ");
     }
     if (readsClock(statement)) {
-      requireOneReader(firstClockReaderId, transaction != null ? transaction : pipeline,
+      requireOneReader(
+          firstClockReaderId,
+          transaction != null ? transaction : pipeline,
           "tables that read now() were read in two transactions, because no connection was free to hold one");
     }
     pipeline.flushOutput();
@@ -272,9 +279,11 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
   }
 
   /** Throws a transient error unless {@code readerId} is the first one that it is given. */
-  private static void requireOneReader(AtomicReference<@Nullable Object> firstReaderId, Object readerId, String message) {
+  private static void requireOneReader(
+      AtomicReference<@Nullable Object> firstReaderId, Object readerId, String message) {
     if (!firstReaderId.compareAndSet(null, readerId) && !readerId.equals(firstReaderId.get())) {
-      throw new QueryException(SourceErrors.createTransientError(SqlState.SERIALIZATION_FAILURE, message));
+      throw new QueryException(
+          SourceErrors.createTransientError(SqlState.SERIALIZATION_FAILURE, message));
     }
   }
 

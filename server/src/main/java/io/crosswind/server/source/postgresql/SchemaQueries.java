@@ -139,8 +139,9 @@ final class SchemaQueries {
    * functions 1386 and 2059 are {@code age} of one argument. {@code body} has the user-defined
    * functions that they call, and the functions, views and policies that the text or node tree of
    * these names; deparsing a body would wait for locks on its tables. A function in C or with
-   * dynamic SQL counts as reading the clock unless it is immutable. So does a cast from text to a time beside any constant with a word such as 'now', unless it casts that word alone. {@link ClockViews} adds the
-   * views' own calls of {@code now()}.
+   * dynamic SQL counts as reading the clock unless it is immutable. So does a cast from text to a
+   * time beside any constant with a word such as 'now', unless it casts that word alone. {@link
+   * ClockViews} adds the views' own calls of {@code now()}.
    */
   private static final String TRAITS =
       DefinitionHash.MEMBERS_SQL
@@ -216,7 +217,10 @@ final class SchemaQueries {
                   ClockViews.CLOCK_NODE_REGEX,
                   String.join(",", Determinism.ORDER_INDEPENDENT_AGGREGATES),
                   CLOCK_INDEPENDENT_EXTENSION_REGEX,
-                  SQL_EXECUTING_FUNCTION_REGEX, ClockViews.WORD_CAST_REGEX, ClockViews.TEXT_TO_TIME_REGEX, ClockViews.WORD_CONSTANT_REGEX);
+                  SQL_EXECUTING_FUNCTION_REGEX,
+                  ClockViews.WORD_CAST_REGEX,
+                  ClockViews.TEXT_TO_TIME_REGEX,
+                  ClockViews.WORD_CONSTANT_REGEX);
 
   /** A key of an inheritance parent says nothing about the rows of its children. */
   private static final String KEYS_HOLD = "NOT (c.relkind = 'r' AND c.relhassubclass)";
