@@ -117,6 +117,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Making the comparison with Trino and postgres_fdw fair](benchmark-peers.md)
 - [A benchmark that the optimizer was not tuned on](benchmark-query-generator.md)
 - [Rooflines and critical paths in the benchmark](benchmark-rooflines.md)
+- [The duration of CI](testbed-ci-duration.md)
 - [CPU shares and slowdown of sources](testbed-cpu-shares.md)
 - [The fault checker](testbed-fault-checker.md)
 - [Detecting growth in a long run](testbed-soak.md)
