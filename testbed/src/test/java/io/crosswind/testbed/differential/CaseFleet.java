@@ -36,7 +36,8 @@ final class CaseFleet {
             FleetSpec.builder(sources)
                 .setBinaryDirectory(versions.getReferenceDirectory())
                 .setPostgresSettings(TestCluster.POSTGRES_SETTINGS)
-                .setLogDirectory(Path.of("target", "cases-" + versions))
+                .setLogDirectory(
+                    Path.of("target", "cases-" + versions + "-" + ProcessHandle.current().pid()))
                 .build());
     try {
       TestCluster.recreateDatabase(fleet.getServer("latin1"), "ENCODING 'LATIN1' LOCALE 'C'");
