@@ -46,3 +46,6 @@ change. It commits only what is missing, and never overwrites a saved meaning. A
 A definition's dependencies take one catalog query, where they took four. A write of a temporary table runs none; it ran two if the table had a composite type.
 Each view is read once more per process, and per change of types. A view stores the IDs of the labels and attributes that it uses for each source.
 A temporary table, whose definition is in each of its queries, keeps only the first source's, and stages carry none. Times were not measured.
+
+`ViewMigration` and the check of 0.2.0's results are in package `migration`, which needs `local` and `cluster`. `PositionalReader`, `DeliveryMigration` and
+`MultirangeNames` use internals of `exchange`, `cluster` and `local`, which call them, so moving them would make cycles. Each runs only on an earlier release's data.

@@ -7,7 +7,7 @@
  *
  * <p>Thread safety: public classes are thread-safe.
  *
- * <p>Dependencies: {@code analysis}, {@code batch}, {@code concurrent}, {@code lexer}, {@code
- * postgres}, {@code query} and the planner.
+ * <p>Dependencies: {@code analysis}, {@code batch}, {@code concurrent}, {@code dependency}, {@code
+ * lexer}, {@code postgres}, {@code query} and the planner.
  */
 package io.crosswind.server.local;

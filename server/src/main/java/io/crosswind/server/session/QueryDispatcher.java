@@ -10,6 +10,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.migration.UnrecordedGrantCheck;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryAccess;
 import io.crosswind.server.query.QueryContext;
@@ -70,7 +71,9 @@ public final class QueryDispatcher {
     requests =
         new RequestFactory(
             config, queryService, database, views, accessControl, evaluator, systemTables);
-    unrecordedGrantCheck = new UnrecordedGrantCheck(views, database, requests, accessControl);
+    unrecordedGrantCheck =
+        new UnrecordedGrantCheck(
+            views::isBarrierView, database, requests::analyzeWithGrants, accessControl);
     serverVersion =
         Suppliers.memoize(
             () -> evaluator.readServerParameter("server_version", createDefaultSettings()));

@@ -21,6 +21,7 @@ import io.crosswind.server.lexer.SearchPaths;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.migration.ViewMigration;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.BarrierSql;
 import io.crosswind.server.query.NamedRelation;
@@ -128,7 +129,7 @@ public final class ViewCatalog {
     ViewSnapshot snapshot = store.getSnapshot();
     List<SavedView> savedViews =
         snapshot.views().stream().filter(view -> !isConfigured(view.name())).toList();
-    savedViews.forEach(view -> pendingViews.put(view.name(), migration.addInputs(view)));
+    savedViews.forEach(view -> pendingViews.put(view.name(), migration.getMigratedView(view)));
     Map<String, List<String>> savedInputNames =
         Map.copyOf(Maps.transformValues(pendingViews, SavedView::inputNames));
     List.copyOf(pendingViews.keySet())
@@ -136,7 +137,7 @@ public final class ViewCatalog {
     database.installCatalog(catalog, definitions, configuredNames, savedInputNames);
     barriers = new Barriers(grants, barrierDefinitions);
     installedVersion = snapshot.version();
-    migration.recordInputs(savedViews);
+    migration.migrateViews(savedViews);
   }
 
   /** Returns the names of the saved views among {@code inputs}. */
@@ -156,7 +157,7 @@ public final class ViewCatalog {
   /** Installs every change that was committed before this call. Throws 57P03 without a quorum. */
   ViewSnapshot installLatestViews() {
     // Otherwise a client's change could conflict with the migration.
-    migration.saveInputs();
+    migration.commitMigratedViews();
     ViewSnapshot snapshot = store.readLatestSnapshot();
     if (snapshot.version() != installedVersion) {
       installViews();

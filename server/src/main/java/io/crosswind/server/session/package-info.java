@@ -12,7 +12,7 @@
  * dispatcher and the view catalog are thread-safe.
  *
  * <p>Dependencies: {@code analysis}, {@code batch}, {@code cluster}, {@code concurrent}, {@code
- * config}, {@code lexer}, {@code local}, {@code postgres}, {@code query}, {@code security}, {@code
- * telemetry} and the planner.
+ * config}, {@code dependency}, {@code lexer}, {@code local}, {@code migration}, {@code postgres},
+ * {@code query}, {@code security}, {@code telemetry} and the planner.
  */
 package io.crosswind.server.session;

@@ -1,4 +1,4 @@
-package io.crosswind.server.session;
+package io.crosswind.server.migration;
 
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.LogicalTable;

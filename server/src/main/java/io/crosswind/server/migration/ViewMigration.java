@@ -1,4 +1,4 @@
-package io.crosswind.server.session;
+package io.crosswind.server.migration;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * Records the inputs and {@link Dependencies} that a view of an earlier release lacks, as they are
  * when this node first installs it, and saves them in the log. Thread-safe.
  */
-final class ViewMigration {
+public final class ViewMigration {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewMigration.class);
 
   private final LocalDatabase database;
@@ -34,7 +34,7 @@ final class ViewMigration {
   private volatile List<UserType> completedTypes = List.of();
   private final Set<SavedView> unsavedViews = ConcurrentHashMap.newKeySet();
 
-  ViewMigration(
+  public ViewMigration(
       LocalDatabase database,
       ViewStore store,
       Function<List<ViewDefinition.Input>, List<String>> savedViewSelector) {
@@ -43,13 +43,13 @@ final class ViewMigration {
     this.savedViewSelector = savedViewSelector;
   }
 
-  /** Returns {@code view} with the inputs that this node has recorded, if the log lacks them. */
-  SavedView addInputs(SavedView view) {
+  /** Returns {@code view} with what this node has recorded and the log lacks. */
+  public SavedView getMigratedView(SavedView view) {
     return migratedViews.getOrDefault(view, view);
   }
 
   /** Must be called after {@code views} are installed, before the schema changes again. */
-  void recordInputs(List<SavedView> views) {
+  public void migrateViews(List<SavedView> views) {
     Catalog catalog = database.getCatalog();
     // A schema that an earlier release cached has no IDs, so each import may add some.
     completedViews.retainAll(
@@ -58,14 +58,14 @@ final class ViewMigration {
     // Until a source is imported, another source's type may have the name of its type.
     boolean hasAllSources = catalog.sources().values().stream().allMatch(SourceProfile::isImported);
     for (SavedView view : views) {
-      if (!completedViews.contains(view) && (hasAllSources || lacksInputs(addInputs(view)))) {
+      if (!completedViews.contains(view) && (hasAllSources || lacksInputs(getMigratedView(view)))) {
         database
             .completeViewDefinition(view.name(), view.sql())
             .ifPresent(installed -> completeView(view, installed));
       }
     }
     if (!unsavedViews.isEmpty()) {
-      Thread.startVirtualThread(this::saveInputs);
+      Thread.startVirtualThread(this::commitMigratedViews);
     }
   }
 
@@ -76,7 +76,7 @@ final class ViewMigration {
 
   private void completeView(SavedView view, ViewDefinition installed) {
     completedViews.add(view);
-    SavedView previous = addInputs(view);
+    SavedView previous = getMigratedView(view);
     boolean lacksInputs = lacksInputs(previous);
     Dependencies dependencies =
         Dependencies.of(previous.toDefinition()).addMissing(Dependencies.of(installed));
@@ -101,7 +101,7 @@ final class ViewMigration {
   }
 
   /** Blocks. After a failure, the next call tries again. */
-  synchronized void saveInputs() {
+  public synchronized void commitMigratedViews() {
     for (SavedView view : List.copyOf(unsavedViews)) {
       try {
         long id = ViewTransaction.createId();
@@ -109,7 +109,8 @@ final class ViewMigration {
             new ViewTransaction(
                 id, Map.of(view.name(), view.version()), List.of(), List.of(view.withVersion(id))));
       } catch (QueryException failure) {
-        LOGGER.info("cannot save the inputs of view {}: {}", view.name(), failure.getMessage());
+        LOGGER.info(
+            "cannot commit the migration of view {}: {}", view.name(), failure.getMessage());
         // After a conflict, another node or a client has replaced or dropped the view.
         if (!Set.of(SqlState.SERIALIZATION_FAILURE, SqlState.PROGRAM_LIMIT_EXCEEDED)
             .contains(failure.getError().sqlState())) {

@@ -1,4 +1,4 @@
-package io.crosswind.server.session;
+package io.crosswind.server.migration;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -28,16 +28,21 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Checks access to a result of release 0.2.0, whose report does not record the grants it used. */
-record UnrecordedGrantCheck(
-    ViewCatalog views,
+public record UnrecordedGrantCheck(
+    Predicate<NamedRelation> isBarrierView,
     LocalDatabase database,
-    RequestFactory requests,
+    Analyzer analyzer,
     AccessControl accessControl) {
+  /** Analyzes a query as a client's, and throws SQLSTATE 42501 if it lacks a grant. */
+  public interface Analyzer {
+    AnalyzedQuery analyzeWithGrants(Client client, String sql, SessionSettings settings);
+  }
+
   /**
    * Throws SQLSTATE 42501 if the client lacks a grant that the query's SQL needs now. If its names
    * may have changed their meaning, the client must also be able to read the tables of its stages.
    */
-  void checkGrants(Client client, QueryReport report, SessionSettings settings) {
+  public void checkGrants(Client client, QueryReport report, SessionSettings settings) {
     User user = accessControl.getUser(client);
     // A user can change a saved view, so that its tables say nothing about the result.
     Optional<AnalyzedQuery> query =
@@ -97,7 +102,7 @@ record UnrecordedGrantCheck(
     return relations.stream()
         .filter(relation ->
             relation.view() != null
-                && !(user.hasGrantOnView(relation.name()) && views.isBarrierView(relation)))
+                && !(user.hasGrantOnView(relation.name()) && isBarrierView.test(relation)))
         .flatMap(view ->
             Stream.concat(Stream.ofNullable(view.view()), listUngrantedViews(user, view.inputs())));
   }
@@ -124,7 +129,7 @@ record UnrecordedGrantCheck(
   private Optional<AnalyzedQuery> analyzeQuery(
       Client client, String sql, SessionSettings settings) {
     try {
-      return Optional.of(requests.analyzeWithGrants(client, sql, settings));
+      return Optional.of(analyzer.analyzeWithGrants(client, sql, settings));
     } catch (QueryException failure) {
       String sqlState = failure.getError().sqlState();
       if (!sqlState.startsWith("42") || sqlState.equals(SqlState.INSUFFICIENT_PRIVILEGE)) {
