@@ -12,11 +12,9 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Reads backend messages one at a time and decodes their fields from its buffer. */
 final class MessageReader {
-  final AtomicLong receivedByteCount = new AtomicLong();
   private static final int HEADER_BYTE_COUNT = 5;
   private static final int IDLE_CAPACITY = 8 * 1024;
   private static final int STREAMING_CAPACITY = 128 * 1024;
@@ -131,7 +129,6 @@ final class MessageReader {
         throw new EOFException("the server closed the connection");
       }
       dataEnd += readCount;
-      receivedByteCount.addAndGet(readCount);
     }
   }
 }

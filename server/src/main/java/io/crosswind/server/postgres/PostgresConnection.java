@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLException;
@@ -33,6 +34,7 @@ public final class PostgresConnection implements AutoCloseable {
 
   private final ConnectionOptions options;
   private final Transport transport;
+  private final SocketActivity activity = new SocketActivity();
   private final MessageReader reader;
   private final MessageWriter writer;
   private final Map<String, CachedStatement> cachedStatements = new ConcurrentHashMap<>();
@@ -46,6 +48,7 @@ public final class PostgresConnection implements AutoCloseable {
   private @Nullable List<QueryError> collectedNotices;
   private volatile boolean isInTransaction;
   private volatile boolean isOpen = true;
+  private volatile @Nullable String lossCause;
   private volatile boolean sendsTrailingSync;
 
   /** Whether the answer to a trailing Sync precedes the next results. */
@@ -57,8 +60,8 @@ public final class PostgresConnection implements AutoCloseable {
   private PostgresConnection(ConnectionOptions options, Transport transport) {
     this.options = options;
     this.transport = transport;
-    reader = new MessageReader(transport.input());
-    writer = new MessageWriter(transport.output());
+    reader = new MessageReader(activity.observeInput(transport.input()));
+    writer = new MessageWriter(activity.observeOutput(transport.output()));
   }
 
   /** Connects and authenticates. Like libpq, {@code prefer} tries again without TLS. */
@@ -135,6 +138,7 @@ public final class PostgresConnection implements AutoCloseable {
 
   /** Runs semicolon-separated statements with the simple query protocol, and discards rows. */
   public void executeScript(String script) {
+    activity.startRequest();
     try {
       writer.startMessage('Q').writeString(script).finishMessage();
       flushRequest();
@@ -146,6 +150,7 @@ public final class PostgresConnection implements AutoCloseable {
 
   /** Writes commands and a Sync. Each call needs one {@link #receivePipeline}, in order. */
   public void sendPipeline(List<Command> commands) {
+    activity.startRequest();
     try {
       for (Command command : commands) {
         writeCommand(command);
@@ -196,7 +201,18 @@ public final class PostgresConnection implements AutoCloseable {
   }
 
   public long getReceivedByteCount() {
-    return reader.receivedByteCount.get();
+    return activity.getReceivedByteCount();
+  }
+
+  /** Returns empty unless a thread is reading from the socket or writing to it. Thread-safe. */
+  public Optional<SocketWait> findSocketWait() {
+    return activity.findWait();
+  }
+
+  /** Like {@link #close}; the concurrent call's error names {@code cause}. */
+  public void closeAsLost(String cause) {
+    lossCause = cause;
+    close();
   }
 
   /** Makes a later change of one of the reported parameters {@code names} close the session. */
@@ -466,7 +482,9 @@ public final class PostgresConnection implements AutoCloseable {
     return switch (failure) {
       case UncheckedIOException unchecked -> createConnectionFailure(context, unchecked);
       case RuntimeException runtime -> runtime;
-      default -> createConnectionFailure(context, failure);
+      default ->
+          createConnectionFailure(
+              context, lossCause == null ? failure : new IOException(lossCause, failure));
     };
   }
 

@@ -9,7 +9,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -17,6 +19,8 @@ import java.util.concurrent.atomic.AtomicReference;
  * sends.
  */
 final class TestProxy implements AutoCloseable {
+  private static final String BACKEND_KEY_DATA_HEADER = "K\0\0\0\f";
+
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private volatile CompletableFuture<Boolean> responsesAllowed =
       CompletableFuture.completedFuture(true);
@@ -26,6 +30,10 @@ final class TestProxy implements AutoCloseable {
   private final CompletableFuture<Boolean> closing = new CompletableFuture<>();
   private volatile boolean holdsDisconnections;
   private volatile List<Integer> serverPorts;
+  private volatile boolean replacesBackendKeyData;
+  private volatile long bytesPerSecond = Long.MAX_VALUE;
+  private final Set<Socket> workerSockets = ConcurrentHashMap.newKeySet();
+  private final Set<Socket> droppedSockets = ConcurrentHashMap.newKeySet();
 
   TestProxy(int serverPort, Duration responseDelay) throws IOException {
     this.responseDelay = responseDelay;
@@ -54,6 +62,21 @@ final class TestProxy implements AutoCloseable {
   /** Hides from the server that a client has closed its connection, until the proxy closes. */
   void holdDisconnections() {
     holdsDisconnections = true;
+  }
+
+  /** Discards whatever the open worker connections send from now on, without closing them. */
+  void dropWorkerConnections() {
+    droppedSockets.addAll(workerSockets);
+  }
+
+  /** Gives new connections another process ID than their backend's. */
+  void replaceBackendKeyData() {
+    replacesBackendKeyData = true;
+  }
+
+  /** Applies to each direction of each connection. */
+  void limitBandwidth(long newBytesPerSecond) {
+    bytesPerSecond = newBytesPerSecond;
   }
 
   void releaseResponses() {
@@ -89,13 +112,22 @@ final class TestProxy implements AutoCloseable {
       for (int count = from.getInputStream().read(buffer);
           count > 0;
           count = from.getInputStream().read(buffer)) {
+        if (droppedSockets.contains(from)) {
+          continue;
+        }
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(count).dividedBy(bytesPerSecond));
+        String content = new String(buffer, 0, count, ISO_8859_1);
+        if (!isResponse && content.contains(" worker\0")) {
+          workerSockets.add(from);
+        }
         if (isResponse) {
+          if (replacesBackendKeyData && content.contains(BACKEND_KEY_DATA_HEADER)) {
+            buffer[content.indexOf(BACKEND_KEY_DATA_HEADER) + BACKEND_KEY_DATA_HEADER.length()] = 1;
+          }
           Uninterruptibles.sleepUninterruptibly(responseDelay);
           responsesAllowed.join();
           String text = heldText.get();
-          if (!text.isEmpty()
-              && new String(buffer, 0, count, ISO_8859_1).contains(text)
-              && heldText.compareAndSet(text, "")) {
+          if (!text.isEmpty() && content.contains(text) && heldText.compareAndSet(text, "")) {
             closing.join();
           }
         }

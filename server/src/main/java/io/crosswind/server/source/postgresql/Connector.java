@@ -48,6 +48,9 @@ record Connector(
   /** How often a busy backend checks that its client is still connected. */
   static final Duration DISCONNECT_CHECK_INTERVAL = Duration.ofMillis(100);
 
+  /** How long a statement may run, unless it is a stage's. */
+  static final Duration STATEMENT_TIMEOUT = Duration.ofMinutes(5);
+
   /** How long a statement waits for a lock. */
   static final Duration LOCK_TIMEOUT = Duration.ofSeconds(5);
 
@@ -78,7 +81,7 @@ record Connector(
           Map.entry("tcp_keepalives_idle", "30"),
           Map.entry("tcp_keepalives_interval", "3"),
           Map.entry("lock_timeout", Long.toString(LOCK_TIMEOUT.toMillis())),
-          Map.entry("statement_timeout", "5min"));
+          Map.entry("statement_timeout", Long.toString(STATEMENT_TIMEOUT.toMillis())));
 
   /** A login trigger may have changed the value, but not the one that a reset restores. */
   private static final String STARTUP_VALUE_SQL =
@@ -95,6 +98,7 @@ record Connector(
     return new Connector(server, security, environment, listener);
   }
 
+  /** The caller must bound its waits on the connection. */
   PostgresConnection openWorker(String applicationName) {
     PostgresConnection connection = openConnection(applicationName, "0", List.of());
     connection.setReadTimeout(Duration.ZERO);

@@ -22,6 +22,7 @@ public final class PostgresDriver implements SourceDriver {
 
   private final Function<String, @Nullable String> environment;
   private final Duration idleTimeout;
+  private final Duration stallTimeout;
   private final Map<String, InstanceHistory> historyByAddress = new ConcurrentHashMap<>();
 
   /** {@code environment} returns the value of a {@code password_env} variable. */
@@ -29,10 +30,19 @@ public final class PostgresDriver implements SourceDriver {
     this(environment, IDLE_TIMEOUT);
   }
 
-  /** {@code idleTimeout} is how long a near server's unused connections stay open. */
   public PostgresDriver(Function<String, @Nullable String> environment, Duration idleTimeout) {
+    this(environment, idleTimeout, Connector.ANSWER_TIMEOUT);
+  }
+
+  /**
+   * @param idleTimeout how long a near server's unused connections stay open
+   * @param stallTimeout how long a worker connection may stall before it counts as lost
+   */
+  public PostgresDriver(
+      Function<String, @Nullable String> environment, Duration idleTimeout, Duration stallTimeout) {
     this.environment = environment;
     this.idleTimeout = idleTimeout;
+    this.stallTimeout = stallTimeout;
   }
 
   @Override
@@ -49,7 +59,8 @@ public final class PostgresDriver implements SourceDriver {
             server.url().formatAddress(), _ -> new InstanceHistory(System::nanoTime)),
         new Fence(server.name(), ownership),
         spoolFactory,
-        new PoolSizer.Options(ownership.clusterId(), budgetSettings, idleTimeout));
+        new PoolSizer.Options(ownership.clusterId(), budgetSettings, idleTimeout),
+        stallTimeout);
   }
 
   @Override
@@ -62,6 +73,7 @@ public final class PostgresDriver implements SourceDriver {
       ServerConfig server, SecurityConfig security, Function<SchemaReader, T> action) {
     try (PostgresConnection connection =
         new Connector(server, security, environment).openWorker("crosswind check")) {
+      connection.setReadTimeout(Connector.STATEMENT_TIMEOUT.plus(Connector.ANSWER_TIMEOUT));
       return action.apply(new PostgresSchemaReader(connection, server, new CancellationToken()));
     }
   }

@@ -65,6 +65,7 @@ final class PostgresSession implements ServerSession {
   private final int monitorProcessId;
   private final ExporterPool exporters;
   private final StatementMonitor statementMonitor;
+  private final LostWorkerDetector lostWorkerDetector;
   private final WorkerPool workers;
   private final HeldTransactionPool heldTransactions;
   private final PoolSizer poolSizer;
@@ -80,6 +81,7 @@ final class PostgresSession implements ServerSession {
       Fence fence,
       SpoolFactory spoolFactory,
       PoolSizer.Options poolOptions,
+      Duration stallTimeout,
       CancellationToken sessionToken) {
     this.spoolFactory = spoolFactory;
     this.server = server;
@@ -93,6 +95,8 @@ final class PostgresSession implements ServerSession {
     loginState = loginVerifier.getState();
     monitorProcessId = first.getProcessId();
     monitorControl = new ControlConnection(first, sessionToken);
+    lostWorkerDetector =
+        new LostWorkerDetector(monitorControl, stallTimeout, this::handleLostWorker);
     workers = new WorkerPool(this::openWorker, this::awaitBackendExit, sessionToken);
     heldTransactions = new HeldTransactionPool(this, 1);
     roundTripSeconds = sessionToken.await(monitorControl.sendHeartbeat());
@@ -114,7 +118,8 @@ final class PostgresSession implements ServerSession {
       InstanceHistory history,
       Fence fence,
       SpoolFactory spoolFactory,
-      PoolSizer.Options poolOptions) {
+      PoolSizer.Options poolOptions,
+      Duration stallTimeout) {
     var sessionToken = new CancellationToken();
     var verifier = new LoginVerifier(history, sessionToken);
     try {
@@ -126,6 +131,7 @@ final class PostgresSession implements ServerSession {
               fence,
               spoolFactory,
               poolOptions,
+              stallTimeout,
               sessionToken);
       session.poolSizer.start();
       Thread.startVirtualThread(session::maintainConnections);
@@ -467,6 +473,7 @@ final class PostgresSession implements ServerSession {
   private PostgresConnection openWorker() {
     double heartbeatSeconds = sessionToken.await(monitorControl.sendHeartbeat());
     PostgresConnection connection = connector.openWorker(fence.getWorkerName());
+    lostWorkerDetector.addConnection(connection);
     if (heartbeatSeconds > FAR_ROUND_TRIP_SECONDS) {
       connection.enableTrailingSync();
     }
@@ -494,6 +501,12 @@ final class PostgresSession implements ServerSession {
     }
   }
 
+  /** A firewall or proxy drops all idle connections alike, and each would cost another timeout. */
+  private void handleLostWorker() {
+    LOGGER.warn("a connection to server {} was lost silently", server.name());
+    workers.discardIdleWorkers();
+  }
+
   private void maintainConnections() {
     long loginCheckNanos = System.nanoTime();
     while (!sessionToken.isCancelled()) {
@@ -507,6 +520,7 @@ final class PostgresSession implements ServerSession {
       heldTransactions.sendKeepalives();
       statementMonitor.sampleStatements(roundTripSeconds);
       statementMonitor.checkHeldWorkers();
+      lostWorkerDetector.checkConnections();
       for (ControlConnection control : controls) {
         if (control.getIdleNanos()
             > (control.equals(monitorControl) ? HEARTBEAT_NANOS : KEEPALIVE_NANOS)) {

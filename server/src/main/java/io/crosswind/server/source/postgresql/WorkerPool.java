@@ -111,6 +111,10 @@ final class WorkerPool {
     return workers.size() + openingCount + closingCount;
   }
 
+  synchronized void discardIdleWorkers() {
+    List.copyOf(idleWorkers).forEach(this::discardIdleWorker);
+  }
+
   int getMaxSize() {
     return sizes.maxSize();
   }
