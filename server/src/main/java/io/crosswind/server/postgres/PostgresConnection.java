@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +39,7 @@ public final class PostgresConnection implements AutoCloseable {
   private final MessageReader reader;
   private final MessageWriter writer;
   private final Map<String, CachedStatement> cachedStatements = new ConcurrentHashMap<>();
+  private final Map<String, String> reportedParameters = new HashMap<>();
   private int processId;
 
   /** With {@code secretKey}, the BackendKeyData, which a proxy may have generated. */
@@ -465,10 +467,11 @@ public final class PostgresConnection implements AutoCloseable {
       cancelProcessId = reader.readInt();
       processId = cancelProcessId;
       secretKey = reader.readInt();
-    } else if (type == 'S' && !frozenParameters.isEmpty()) {
+    } else if (type == 'S') {
       String name = reader.readString();
-      if (frozenParameters.contains(name)) {
-        throw createParameterChangeError(name, reader.readString());
+      String value = reader.readString();
+      if (!value.equals(reportedParameters.put(name, value)) && frozenParameters.contains(name)) {
+        throw createParameterChangeError(name, value);
       }
     } else if (type == 'N' && collectedNotices != null) {
       collectedNotices.add(reader.readError());

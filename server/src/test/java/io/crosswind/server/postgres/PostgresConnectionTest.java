@@ -50,6 +50,8 @@ class PostgresConnectionTest {
         CREATE ROLE scram LOGIN PASSWORD 'sécret'; CREATE ROLE clear LOGIN PASSWORD 'sécret';
         SET password_encryption = md5; CREATE ROLE digest LOGIN PASSWORD 'sécret'\
         """);
+    // The check command must log in without this privilege, to report that gateways need it.
+    server.executeScript("postgres", "REVOKE ALL ON FUNCTION pg_postmaster_start_time FROM public");
     Path data = server.getDataDirectory();
     Files.writeString(
         data.resolve("pg_hba.conf"),

@@ -118,6 +118,20 @@ class SourceSettingsTest {
   }
 
   @Test
+  void overridesAConfigurationReload() {
+    TestPostgres source = requireNonNull(server);
+    source.executeScript("postgres", "ALTER SYSTEM SET lc_numeric = 'POSIX'");
+    source.executeScript("postgres", "ALTER SYSTEM SET exit_on_error = on");
+    source.executeScript("postgres", "ALTER SYSTEM SET work_mem = '5MB'");
+    source.executeScript("postgres", "SELECT pg_reload_conf()");
+    TestPostgres.waitUntil(() -> queryOnce("SELECT current_setting('work_mem')").equals("5MB"));
+
+    assertThat(
+            queryOnce("SELECT current_setting('lc_numeric') || current_setting('exit_on_error')"))
+        .isEqualTo("Coff");
+  }
+
+  @Test
   void onlyAViewAcceptsAWrongCheckDigitAsItsRoleDoes() {
     assertThat(queryOnce("TABLE public.books", gateway.readVersion("books")))
         .isEqualTo("978-0-393-04002-9!");

@@ -32,13 +32,14 @@ import org.jspecify.annotations.Nullable;
  * Opens connections to one server with the settings that protect it and fix what SQL means. See
  * journal/source-settings.md.
  *
- * @param loginListener receives the state of each new connection, and throws to reject it
+ * @param loginListener receives the state of each new connection, and throws to reject it. If it is
+ *     null, a login needs fewer privileges, so that {@code check} can list the missing ones.
  */
 record Connector(
     ServerConfig server,
     SecurityConfig security,
     Function<String, @Nullable String> environment,
-    Consumer<LoginState> loginListener) {
+    @Nullable Consumer<LoginState> loginListener) {
   /** How long the server tolerates silence before it ends the connection. */
   static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(15);
 
@@ -91,7 +92,7 @@ record Connector(
       ServerConfig server,
       SecurityConfig security,
       Function<String, @Nullable String> environment) {
-    this(server, security, environment, _ -> {});
+    this(server, security, environment, null);
   }
 
   Connector withLoginListener(Consumer<LoginState> listener) {
@@ -129,10 +130,12 @@ record Connector(
     List<Command> commands = new ArrayList<>();
     commands.add(Command.of(STARTUP_VALUE_SQL).withResultListener(Connector::checkStartupValue));
     commands.add(RoleSettings.createLoginCommand(parameters));
-    commands.add(connection.createProcessIdCommand());
-    commands.add(
-        LoginState.createCommand()
-            .withResultListener(result -> loginListener.accept(LoginState.parseResult(result))));
+    if (loginListener != null) {
+      commands.add(connection.createProcessIdCommand());
+      commands.add(
+          LoginState.createCommand()
+              .withResultListener(result -> loginListener.accept(LoginState.parseResult(result))));
+    }
     commands.addAll(lastCommands);
     try {
       connection.setReadTimeout(ANSWER_TIMEOUT);
