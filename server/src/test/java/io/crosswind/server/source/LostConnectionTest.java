@@ -1,15 +1,16 @@
 package io.crosswind.server.source;
 
 import static io.crosswind.server.postgres.TestPostgres.waitUntil;
-import static io.crosswind.server.source.TestGateway.createStatement;
-import static io.crosswind.server.source.TestGateway.getError;
-import static io.crosswind.server.source.TestGateway.queryValue;
+import static io.crosswind.server.source.TestGateway.createExclusiveStatement;
+import static io.crosswind.server.source.TestGateway.queryExclusively;
 import static io.crosswind.server.source.TestGateway.startTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.postgres.TestPostgres;
@@ -17,7 +18,6 @@ import io.crosswind.server.source.postgresql.PostgresDriver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -95,9 +95,13 @@ class LostConnectionTest {
     try (SnapshotLease lease = gateway.openSnapshot()) {
       // The result exceeds the socket buffers, so the backend blocks in a write.
       QueryError error =
-          getError(
-              lease,
-              "SELECT repeat(CASE WHEN n > 100 THEN 'marker' ELSE '-' END, 1000) FROM generate_series(1, 50000) n");
+          catchThrowableOfType(
+                  QueryException.class,
+                  () ->
+                      queryExclusively(
+                          lease,
+                          "SELECT repeat(CASE WHEN n > 100 THEN 'marker' ELSE '-' END, 1000) FROM generate_series(1, 50000) n"))
+              .getError();
       assertThat(error.message()).contains("its backend waited for the network");
       assertThat(error.kind()).isEqualTo(QueryError.Kind.TRANSIENT);
     }
@@ -116,7 +120,7 @@ class LostConnectionTest {
     var rowCount = new AtomicLong();
     try (SnapshotLease lease = gateway.openSnapshot()) {
       lease.execute(
-          createStatement("SELECT repeat('x', 1000) FROM generate_series(1, 50000)", List.of()),
+          createExclusiveStatement("SELECT repeat('x', 1000) FROM generate_series(1, 50000)"),
           () -> {},
           batch -> {
             if (rowCount.getAndAdd(batch.rowCount()) == 0) {
@@ -140,7 +144,7 @@ class LostConnectionTest {
 
   private String queryOnce(String sql) {
     try (SnapshotLease lease = gateway.openSnapshot()) {
-      return queryValue(lease, sql);
+      return queryExclusively(lease, sql);
     }
   }
 }

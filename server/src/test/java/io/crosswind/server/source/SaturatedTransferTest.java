@@ -1,6 +1,6 @@
 package io.crosswind.server.source;
 
-import static io.crosswind.server.source.TestGateway.queryValue;
+import static io.crosswind.server.source.TestGateway.queryExclusively;
 import static io.crosswind.server.source.TestGateway.startTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -26,12 +26,12 @@ class SaturatedTransferTest {
         SnapshotLease lease = gateway.openSnapshot()) {
       proxy.holdConnection("zzzzzzzz");
       var _ =
-          startTask(
-              () -> queryValue(lease, "SELECT repeat('z', 1000) FROM generate_series(1, 200000)"));
+          startTask(() ->
+              queryExclusively(lease, "SELECT repeat('z', 1000) FROM generate_series(1, 200000)"));
       await().atMost(TIMEOUT).until(() -> getTransfer(gateway).seconds() > 1);
 
       for (int index = 0; index < STATEMENT_COUNT; index++) {
-        queryValue(lease, "SELECT repeat('%d', %d)".formatted(index, RESULT_BYTE_COUNT));
+        queryExclusively(lease, "SELECT repeat('%d', %d)".formatted(index, RESULT_BYTE_COUNT));
       }
 
       await()

@@ -62,6 +62,16 @@ final class TestGateway implements AutoCloseable {
   }
 
   static SourceStatement createStatement(String sql, List<TableVersion> tables) {
+    return createStatement(sql, tables, 0.001);
+  }
+
+  /** Returns a statement that is neither hedged nor pipelined, even if a busy machine looks far. */
+  static SourceStatement createExclusiveStatement(String sql) {
+    return createStatement(sql, List.of(), 1);
+  }
+
+  private static SourceStatement createStatement(
+      String sql, List<TableVersion> tables, double expectedIdleSeconds) {
     return new SourceStatement(
         sql,
         tables,
@@ -70,7 +80,7 @@ final class TestGateway implements AutoCloseable {
         SessionSettings.createDefault("UTC"),
         "user",
         "query",
-        0.001,
+        expectedIdleSeconds,
         0,
         600_000);
   }
@@ -84,6 +94,12 @@ final class TestGateway implements AutoCloseable {
 
   static String queryValue(SnapshotLease lease, String sql, TableVersion... tables) {
     return executeStatement(lease, createStatement(sql, List.of(tables)), new CancellationToken())
+        .getFirst()
+        .getFirst();
+  }
+
+  static String queryExclusively(SnapshotLease lease, String sql) {
+    return executeStatement(lease, createExclusiveStatement(sql), new CancellationToken())
         .getFirst()
         .getFirst();
   }
