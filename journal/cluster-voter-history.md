@@ -27,6 +27,9 @@ count would not do, because the diverged log can change its voters too.
 **Rejected while writing it.** Ordering all positions by the number of changes first. If the only voter that has the final
 configuration dies, its gossiped position would then bar every remaining voter. The number only exempts a candidate.
 
+**Failed at first.** A voter that the configuration file had since removed did not start again after the move. A leader that still
+needed it for a majority could then commit nothing. It now starts at once.
+
 **Cost.** Four bytes for each change in every append. A voter that was down during a change copies the whole log, and abstains until it
 has done so. No round trip or sync is added to a commit.
 

@@ -79,6 +79,10 @@ final class VoterSupervisor {
         LOGGER.info(
             "the query log was upgraded or changed its voters without this node; moved the old copy to {}",
             voter.moveStorageAside());
+        // The leader may need this voter for a majority even if the configuration has removed it.
+        voter.start(
+            List.of(),
+            Math.max(0, membership.listConfiguredVoters().indexOf(membership.getLocalNode())));
       } else if (hasDamagedVoterList()) {
         voter.stop();
         LOGGER.warn(

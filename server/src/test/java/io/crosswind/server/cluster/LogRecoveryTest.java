@@ -267,8 +267,9 @@ class LogRecoveryTest {
     }
   }
 
-  @Test
-  void formsAQuorumWithAVoterThatMissedAChangeOfVoters() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formsAQuorumWithAVoterThatMissedAChangeOfVoters(boolean isBeingRemoved) throws IOException {
     ClusterConfig config = startThreeOfFiveVoters();
     stopNodes("n2");
     cluster.updateConfig(ClusterTest.selectNodes(config, config.nodes().subList(0, 4)));
@@ -277,6 +278,14 @@ class LogRecoveryTest {
         () -> getMembership("n3").findStatus("n3").orElseThrow().role().activeVoters().size() == 4);
     saveQuery("n0", "acknowledged", "SELECT 1");
     stopNodes("n0", "n1", "n3");
+    if (isBeingRemoved) {
+      Path file = directory.resolve("crosswind.yaml");
+      ClusterConfig edited =
+          ConfigLoader.loadConfig(
+              Files.writeString(
+                  file, Files.readString(file).replaceFirst("(n2.*)true", "$1false")));
+      cluster.updateConfig(ClusterTest.selectNodes(edited, edited.nodes().subList(0, 4)));
+    }
 
     startNodes("n0", "n1", "n2");
 
