@@ -91,6 +91,7 @@ public final class SourceChecker {
                 : Lists.transform(merged.partitions(), LogicalTable.Partition::table));
       }
     }
+    PartitionWarnings.listWarnings(config, states, catalog).forEach(report::addWarning);
     if (report.isValid()) {
       reportCopies(groups);
     }

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.platform.commons.support.ReflectionSupport.invokeMethod;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -53,6 +56,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -67,6 +71,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.slf4j.LoggerFactory;
 
 /** Node n0 is the gateway of sources a and b, and the assertions read the catalog of node n1. */
 @Tag("slow")
@@ -324,6 +329,32 @@ class CatalogServiceTest {
     assertThat(values.get()).containsExactly("us", "o'k");
     server.executeScript("b", "ALTER TABLE orders DROP CONSTRAINT orders_region_check1");
     assertThat(values.get()).isEmpty();
+  }
+
+  @Test
+  void warnsOfATableThatAPartitionedEntryDoesNotList() throws Exception {
+    String entry = "{name: orders, partition_column: region, partitions: [{source: a}]}";
+    String warning = "table \"orders\" lacks the rows of table public.orders at source \"b\"";
+    ClusterConfig config = createConfig("b", "tables: [%s]\n".formatted(entry));
+    var appender = new ListAppender<ILoggingEvent>();
+    appender.list = new CopyOnWriteArrayList<>();
+    appender.start();
+    var logger = (Logger) LoggerFactory.getLogger(CatalogService.class);
+    logger.addAppender(appender);
+    resources.add(() -> logger.detachAppender(appender));
+
+    startNodes(config);
+
+    waitUntil(() ->
+        appender.list.stream().anyMatch(event -> event.getFormattedMessage().contains(warning)));
+    assertThat(checkSources(config, true)).contains("warning: " + warning);
+    for (String tables :
+        List.of(
+            TABLES,
+            "tables: [{name: orders, source: a}]\n",
+            "tables: [%s, {name: other, source: b, table: orders}]\n".formatted(entry))) {
+      assertThat(checkSources(createConfig("b", tables), true)).doesNotContain("lacks the rows");
+    }
   }
 
   @Test
