@@ -15,6 +15,10 @@ import org.junit.jupiter.api.Test;
 /** One source of a table with several partitions or copies renames or drops a column. */
 class RenamedColumnTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** Three voters keep their quorum when one loses its disk. */
+  private static final List<Integer> NODE_INDEXES = List.of(0, 1, 2);
+
   private static final List<String> TABLE_NAMES =
       List.of("renamed", "restarted", "unproven", "mapped", "copied", "extended");
   private static final String TABLE_ENTRIES =
@@ -35,7 +39,7 @@ class RenamedColumnTest {
 
   @BeforeAll
   static void startCluster() throws IOException {
-    cluster = TestCluster.startUnshared(2);
+    cluster = TestCluster.startUnshared(NODE_INDEXES.size());
     for (String source : List.of("crm", "sales")) {
       for (String table : TABLE_NAMES) {
         executeSql(
@@ -47,7 +51,7 @@ class RenamedColumnTest {
                 .formatted(table, source));
       }
     }
-    for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
+    for (int nodeIndex : NODE_INDEXES) {
       cluster.updateConfig(nodeIndex, RenamedColumnTest::addTables);
     }
     for (String table : TABLE_NAMES) {
@@ -77,14 +81,14 @@ class RenamedColumnTest {
 
   @Test
   void keepsAColumnThatWasDroppedWhileTheNodesWereStopped() throws IOException {
-    cluster.stopNode(0);
-    cluster.stopNode(1);
+    NODE_INDEXES.forEach(cluster::stopNode);
     executeSql("crm", "ALTER TABLE restarted DROP COLUMN status");
     MoreFiles.deleteRecursively(
         cluster.getDataDirectory(0).resolve("catalog"), RecursiveDeleteOption.ALLOW_INSECURE);
 
-    cluster.startNode(0, RenamedColumnTest::addTables);
-    cluster.startNode(1, RenamedColumnTest::addTables);
+    for (int nodeIndex : NODE_INDEXES) {
+      cluster.startNode(nodeIndex, RenamedColumnTest::addTables);
+    }
 
     waitForResult("TABLE crm.restarted", "crm\\|7");
     checkLostColumn("restarted", "status");
@@ -158,7 +162,7 @@ class RenamedColumnTest {
   }
 
   private static void waitForResult(String sql, String expectedPattern) {
-    for (int nodeIndex : List.of(0, 1)) {
+    for (int nodeIndex : NODE_INDEXES) {
       await()
           .atMost(TIMEOUT)
           .untilAsserted(
