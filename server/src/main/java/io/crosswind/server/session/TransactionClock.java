@@ -7,10 +7,12 @@ import io.crosswind.planner.rules.ClockBinder;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.QueryClock;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.TableTraits;
 import io.crosswind.server.query.AnalyzedQuery;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,11 +37,16 @@ final class TransactionClock {
 
   /** Returns a table of {@code query} that reads the clock of its statement at a source. */
   static Optional<TableName> findSourceClockTable(AnalyzedQuery query, Catalog catalog) {
+    return findTable(query, catalog, TableTraits::readsClock);
+  }
+
+  private static Optional<TableName> findTable(
+      AnalyzedQuery query, Catalog catalog, Predicate<TableTraits> condition) {
     return query.tables().stream()
         .filter(name ->
             Optional.ofNullable(catalog.tables().get(name)).stream()
                 .flatMap(table -> table.partitions().stream())
-                .anyMatch(partition -> partition.table().traits().readsClock()))
+                .anyMatch(partition -> condition.test(partition.table().traits())))
         .findFirst();
   }
 
@@ -82,6 +89,9 @@ final class TransactionClock {
                       "a query that calls now() beside %s, which reads its source's now(),"
                           .formatted(table.name())),
               this::recordNow);
+    } else if (findTable(query, query.catalog(), traits -> traits.clockDefinition() != null)
+        .isPresent()) {
+      recordNow();
     }
   }
 

@@ -238,7 +238,10 @@ class TransactionTimeTest {
               "INSERT INTO log VALUES ('now'::text::timestamptz)",
               "ALTER TABLE log ADD added_at timestamptz DEFAULT now()")) {
         for (List<String> order :
-            List.of(List.of(sql, "SELECT now()"), List.of("SELECT now()", sql))) {
+            List.of(
+                List.of(sql, "SELECT now()"),
+                List.of("SELECT now()", sql),
+                List.of("TABLE a.times", sql))) {
           executeSql(connection, "TABLE a.hidden_times");
           executeSql(connection, order.getFirst());
           assertThatThrownBy(() -> executeSql(connection, order.getLast()))
