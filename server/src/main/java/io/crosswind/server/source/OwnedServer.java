@@ -428,6 +428,10 @@ final class OwnedServer implements AutoCloseable {
         }
         publishFailure(error.message());
         boolean isOverBudget = error.sqlState().equals(SqlState.CONFIGURATION_LIMIT_EXCEEDED);
+        if (isOverBudget) {
+          // New queries must not wait for the longest one of the previous role.
+          closePredecessor();
+        }
         // Classes 28 and 3D are a rejected login and an unknown database.
         // A fenced gateway has reached the server, and a retry will use its successor.
         isOutageLasting =

@@ -176,6 +176,24 @@ class SharedServerTest {
   }
 
   @Test
+  void newRoleReplacesThePreviousOneIfTheBudgetHasNoRoomForBoth() throws IOException {
+    TestGateway gateway = startGateway(0, 6, _ -> ", max_connections: 13");
+    waitUntil(() -> countReachable(gateway) == 6);
+    try (SnapshotLease oldLease = gateway.gateway.openSnapshot("s0", false)) {
+      assertThat(queryValue(oldLease, "SELECT session_user::text")).isEqualTo("reader");
+      Path file = directory.resolve("crosswind.yaml");
+      Files.writeString(file, Files.readString(file).replaceFirst("//reader@", "//other_reader@"));
+
+      gateway.gateway.updateConfig(ConfigLoader.loadConfig(file));
+
+      waitUntil(() -> countReachable(gateway) == 6);
+      try (SnapshotLease newLease = gateway.gateway.openSnapshot("s0", false)) {
+        assertThat(queryValue(newLease, "SELECT session_user::text")).isEqualTo("other_reader");
+      }
+    }
+  }
+
+  @Test
   void checkReportsTheBudgetOfEachServerInstance() throws IOException {
     assertThat(formatCheckReport(""))
         .contains("a budget of 50 connections, of which each is guaranteed 3", "errors: 0");
