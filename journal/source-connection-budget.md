@@ -57,6 +57,9 @@ a worker every 5 s, so closing the last one would only add logins.
   budget for two were all refused. They now rank by process ID.
 - Held transactions first followed the current limit, which is 2 for a moment while the others
   return connections. Queries on a standby then failed as if `max_connections` were 2.
+- Gateways first reported the slots of their current limit. Admission then refused 133 of 200
+  queries in a burst at one of 12 databases, all of which 0.3.0 answered in 12 s. They now report
+  what they could borrow.
 - A demand of one connection for each statement would never let a scan grow, because scans take half
   of the slots. The demand is twice the statements, plus 2.
 
@@ -66,3 +69,26 @@ a worker every 5 s, so closing the last one would only add logins.
   read its claim and their statements have ended.
 - A takeover logs in before it can end the old sessions: one connection for each database that moves.
 - `crosswind check` and the nodes' login checks use one connection for each database.
+
+## Measurements
+Twelve databases of 10,000 rows on one server with `max_connections = 100`, under two spellings of
+its address; three nodes; everything on 3 cores of a busy machine. Connections were sampled every 0.1 s.
+
+| | 0.3.0 | With the budget |
+|---|---|---|
+| Connections after the start | 96 | 36, and 38 at most |
+| 200 simultaneous joins of all 12 databases | 12 to 13 s, 96 connections | 12 to 13 s, at most 48; all answered |
+| Connections after 72 s without a query | | 24 |
+| 200 simultaneous queries of one database, 12 s of CPU-bound work against `max_queue_ms` of 10 s | none refused in 3 bursts | 23 and 0 refused |
+
+With a demand that counted for 10 s, the idle databases kept their loans after the first burst, and
+43 were refused. It now counts for 3 s.
+
+The benchmark's `herd` scenario in the central layout (5 sources at scale 0.05, bursts of 40, 2 cores
+for the nodes) was bound by CPU, and shows no difference beyond its noise:
+
+| Seed | 0.3.0: p50, p99 | With the budget |
+|---|---|---|
+| 1 | 4.7 s, 9.5 s | 3.8 s, 10.8 s |
+| 2 | 4.5 s, 2 refusals | 4.9 s, 9.5 s |
+| 3 | 2.1 s, 4.3 s | 2.2 s, 4.2 s |

@@ -240,6 +240,11 @@ public final class SlotScheduler {
     return Math.min(slotLimit, connectionLimit);
   }
 
+  /** Returns what {@link #getSlotLimit} would be with {@code extraConnectionCount} more. */
+  public synchronized int predictSlotLimit(int extraConnectionCount) {
+    return Math.min(slotLimit, connectionLimit + extraConnectionCount);
+  }
+
   public synchronized int getRunningCount() {
     return runningSlots.size();
   }

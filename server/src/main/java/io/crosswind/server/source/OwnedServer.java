@@ -374,7 +374,8 @@ final class OwnedServer implements AutoCloseable {
         config.name(),
         config.source(),
         isReachable,
-        scheduler.getSlotLimit(),
+        scheduler.predictSlotLimit(
+            findSession().map(ServerSession::getBorrowableConnectionCount).orElse(0)),
         scheduler.getRunningCount(),
         scheduler.getQueuedCount(),
         getDrainRate(),

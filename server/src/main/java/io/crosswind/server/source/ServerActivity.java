@@ -6,7 +6,7 @@ import io.crosswind.server.scheduling.DrainRate;
 /**
  * The state of a server at its gateway.
  *
- * @param slotCount the current concurrency limit
+ * @param slotCount the concurrency limit, with the connections that a burst would borrow
  * @param replicaLagSeconds an upper bound, infinite if unknown; 0 for a primary
  */
 public record ServerActivity(

@@ -122,6 +122,9 @@ public interface ServerSession extends AutoCloseable {
   /** Returns how many connections are available to statements now. */
   int getConnectionLimit();
 
+  /** Returns by how much {@link #getConnectionLimit} would rise if statements were queued. */
+  int getBorrowableConnectionCount();
+
   /** Does not block. The connection limit follows within a few round trips. */
   void updateBudgetSettings(ConnectionBudget.Settings settings);
 

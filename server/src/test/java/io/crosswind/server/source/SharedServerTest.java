@@ -122,6 +122,8 @@ class SharedServerTest {
   void busyDatabaseBorrowsConnectionsAndSharesThemWithTheNext() throws IOException {
     TestGateway gateway = startGateway(0, 6, _ -> ", max_connections: 25");
     waitUntil(() -> countReachable(gateway) == 6);
+    // Admission must count on the borrowed connections before the burst has arrived.
+    waitUntil(() -> gateway.gateway.getServer("s0").getActivity().slotCount() == 8);
     List<CompletableFuture<?>> clients = new ArrayList<>();
     var isDone = new CompletableFuture<Boolean>();
     try {

@@ -28,7 +28,7 @@ final class PoolSizer {
   private static final long STARTUP_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** How long a peak of demand counts, so that the gaps of a burst close no connection. */
-  private static final long DEMAND_RETENTION_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long DEMAND_RETENTION_NANOS = Duration.ofSeconds(3).toNanos();
 
   private static final long ROTATION_RETENTION_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -130,6 +130,16 @@ final class PoolSizer {
     if (wasIdle || (!isRotating() && exporters.isRotationDue())) {
       sleeper.wakeUp();
     }
+  }
+
+  /** Returns the workers that the session would borrow in addition, if it had the demand. */
+  synchronized int getBorrowableCount() {
+    return isFrozen
+        ? 0
+        : Math.max(
+            0,
+            budget.withOwnState(budget.settings(), MAX_DEMAND_COUNT).getTargetCount()
+                - connectionLimit);
   }
 
   /** See {@link io.crosswind.server.source.ServerSession#shrinkConnectionLimit}. */

@@ -326,6 +326,11 @@ final class PostgresSession implements ServerSession {
   }
 
   @Override
+  public int getBorrowableConnectionCount() {
+    return poolSizer.getBorrowableCount();
+  }
+
+  @Override
   public double getRoundTripSeconds() {
     return roundTripSeconds;
   }
