@@ -25,3 +25,4 @@ and uses the logical locale. Any other constraint refuses each new value with 0A
 constraint, each write takes one more local lookup; not measured. A schema from an older cache lacks the new constraints until its source is reached.
 
 **Closed by a refusal.** `InexactConstructs` refuses a literal, a parameter, a cast through text and a conversion of JSON or XML whose type contains such a domain, at any depth. An empty array is accepted. The rule also holds for the query of a write, which can still assign values of the base type.
+The conditions of `UPDATE` and `DELETE` follow the same rule, so the second parse of a query's literals, and the split of an `UPDATE` into two statements, are deleted.

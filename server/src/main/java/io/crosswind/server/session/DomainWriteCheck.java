@@ -25,7 +25,6 @@ import java.util.regex.Pattern;
  */
 final class DomainWriteCheck {
   private static final String NOT_NULL_VIOLATION = "23502";
-  private static final String REFUSAL_PREFIX = "cannot write a new value of domain";
 
   /** IS NOT NULL would test the fields of a composite value. */
   private static final UserType.Constraint NOT_NULL =
@@ -39,16 +38,8 @@ final class DomainWriteCheck {
   /** PostgreSQL checks constraints in the order of their names, so these come last. */
   private final String namePrefix = "~" + UUID.randomUUID() + "_";
 
-  /**
-   * {@code sql} is the text in which the write may name other types than those of the table. Unless
-   * {@code storesValues}, a constraint that needs its source refuses nothing, as in a query.
-   */
-  DomainWriteCheck(
-      PipelineExecutor pipeline,
-      Catalog catalog,
-      TemporaryTable table,
-      String sql,
-      boolean storesValues) {
+  /** {@code sql} is the text in which the write may name other types than those of the table. */
+  DomainWriteCheck(PipelineExecutor pipeline, Catalog catalog, TemporaryTable table, String sql) {
     this.pipeline = pipeline;
     for (UserType domain :
         DomainConstraints.listDomains(pipeline, catalog, table.getSqlName(), sql)) {
@@ -56,15 +47,9 @@ final class DomainWriteCheck {
         checks.add(new Check(domain.name(), NOT_NULL));
       }
       domain.writeConstraints().stream()
-          .filter(constraint -> storesValues || !constraint.needsSource())
           .sorted(Comparator.comparing(UserType.Constraint::needsSource))
           .forEach(constraint -> checks.add(new Check(domain.name(), constraint)));
     }
-  }
-
-  /** Returns whether {@code failure} refuses a value that only a source can check. */
-  static boolean isRefusal(QueryException failure) {
-    return failure.getError().message().startsWith(REFUSAL_PREFIX);
   }
 
   boolean hasConstraints() {
@@ -118,8 +103,8 @@ final class DomainWriteCheck {
       error =
           QueryError.of(
               SqlState.FEATURE_NOT_SUPPORTED,
-              "%s %s, because only its source can check constraint \"%s\"; give the column the domain's base type"
-                  .formatted(REFUSAL_PREFIX, domain, constraint.name()));
+              "cannot create a new value of domain %s, because only its source can check constraint \"%s\"; use the domain's base type for the column or comparison"
+                  .formatted(domain, constraint.name()));
     } else {
       error =
           error.withMessage(

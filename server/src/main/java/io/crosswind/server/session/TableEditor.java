@@ -69,14 +69,9 @@ record TableEditor(
 
   /** What a statement may do. */
   enum Effect {
-    NONE,
     ADDS_ROWS,
     REMOVES_ROWS,
-    CHANGES_ROWS;
-
-    boolean storesValues() {
-      return this == ADDS_ROWS || this == CHANGES_ROWS;
-    }
+    CHANGES_ROWS
   }
 
   /**
@@ -185,8 +180,7 @@ record TableEditor(
             table,
             effect,
             executions.size() == 1 && !mayFreezeRows(executions.getFirst().getSql()),
-            pipeline ->
-                executeCheckedCommands(table, effect, this::bindDefinition, executions, pipeline)));
+            pipeline -> executeCheckedCommands(table, this::bindDefinition, executions, pipeline)));
   }
 
   private Outcome changeRows(
@@ -222,37 +216,6 @@ record TableEditor(
               keepsRows ? changed.withRows(table.rows().append(changed.rows())) : changed,
               commandTags);
         });
-  }
-
-  /** Checks the condition of {@code update} like that of a DELETE. */
-  Outcome updateRows(TemporaryTable table, ConditionalUpdate update) {
-    UnaryOperator<String> clockBinder = this::bindDefinition;
-    Function<PipelineExecutor, List<String>> write =
-        pipeline -> {
-          Command query = update.createRowIdQuery();
-          pipeline.executePipeline(List.of(Command.of("SAVEPOINT before_condition")));
-          CommandResult rowIds =
-              new DomainWriteCheck(
-                      pipeline,
-                      evaluator.getCatalog(),
-                      table,
-                      query.getSql(),
-                      /* storesValues= */ false)
-                  .runWrite(
-                      clockBinder,
-                      createSessionSettings(),
-                      () -> pipeline.executePipeline(List.of(query)).getFirst());
-          pipeline.executePipeline(List.of(Command.of("ROLLBACK TO before_condition")));
-          Command execution = update.createUpdate(rowIds.getFirstRow().getNullableString(0));
-          return executeCheckedCommands(
-              table, Effect.CHANGES_ROWS, clockBinder, List.of(execution), pipeline);
-        };
-    try {
-      return retryOnTypeChange(() ->
-          changeRows(table, Effect.CHANGES_ROWS, /* advancesSequencesOnFailure= */ true, write));
-    } catch (QueryException failure) {
-      throw new QueryException(failure.getError().withoutPosition(), failure);
-    }
   }
 
   /** PostgreSQL refuses COPY FREEZE after a savepoint. */
@@ -296,12 +259,7 @@ record TableEditor(
             pipeline -> {
               if (computesValues) {
                 var domainCheck =
-                    new DomainWriteCheck(
-                        pipeline,
-                        evaluator.getCatalog(),
-                        table,
-                        conflictClause,
-                        /* storesValues= */ true);
+                    new DomainWriteCheck(pipeline, evaluator.getCatalog(), table, conflictClause);
                 if (domainCheck.hasConstraints()) {
                   String sql =
                       String.join(
@@ -352,16 +310,11 @@ record TableEditor(
   /** All {@code executions} have the same text. */
   private List<String> executeCheckedCommands(
       TemporaryTable table,
-      Effect effect,
       UnaryOperator<String> clockBinder,
       List<Command> executions,
       PipelineExecutor pipeline) {
     return new DomainWriteCheck(
-            pipeline,
-            evaluator.getCatalog(),
-            table,
-            executions.getFirst().getSql(),
-            effect.storesValues())
+            pipeline, evaluator.getCatalog(), table, executions.getFirst().getSql())
         .runWrite(
             clockBinder,
             createSessionSettings(),
@@ -431,11 +384,7 @@ record TableEditor(
                   table.columns().isEmpty()
                       ? executeClientCommands(executions, pipeline)
                       : executeCheckedCommands(
-                          table,
-                          Effect.CHANGES_ROWS,
-                          WriteParser::replaceStatementTimestamp,
-                          executions,
-                          pipeline);
+                          table, WriteParser::replaceStatementTimestamp, executions, pipeline);
               constantBytes.set(
                   pipeline
                       .executePipeline(List.of(createConstantsQuery(newName)))

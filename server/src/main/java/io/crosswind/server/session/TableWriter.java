@@ -1,10 +1,6 @@
 package io.crosswind.server.session;
 
-import io.crosswind.planner.algebra.Relation;
-import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
-import io.crosswind.planner.algebra.Scalars;
-import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SqlText;
@@ -23,17 +19,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -239,7 +232,6 @@ final class TableWriter {
         portal.prepared.getQuery().columns().stream().map(column -> column.type().name()).toList();
     var collector = new TableEditor.RowCollector();
     try (MemoryAccount memory = memoryAccounts.get()) {
-      checkLiterals(table, portal);
       AnalyzedQuery query = portal.prepared.getQuery();
       String boundClause = conflictClause;
       if (!conflictClause.isBlank()) {
@@ -300,79 +292,6 @@ final class TableWriter {
               .get()
               .changeRows(table.withRows(ConstantRows.EMPTY), Effect.ADDS_ROWS, List.of(cast));
     }
-  }
-
-  /** The query parses its literals and parameters without the constraints that a write checks. */
-  private void checkLiterals(TemporaryTable table, Portal portal) {
-    if (!hasOmittedConstraints()) {
-      return;
-    }
-    Set<Scalar> storable = new HashSet<>();
-    collectStorableLiterals(portal.prepared.getQuery().relation(), portal, storable);
-    listUserTypeLiterals(portal).stream()
-        .collect(Collectors.partitioningBy(storable::contains))
-        .forEach((isStorable, literals) ->
-            parseLiterals(table, literals, isStorable ? Effect.ADDS_ROWS : Effect.NONE));
-  }
-
-  private void parseLiterals(TemporaryTable table, List<Scalar.Constant> literals, Effect effect) {
-    literals.stream()
-        .map(literal -> Command.of("SELECT $1::" + literal.type().name(), literal.text()))
-        .collect(Collectors.groupingBy(Command::getSql))
-        .values()
-        .forEach(
-            casts -> editor.get().changeRows(table.withRows(ConstantRows.EMPTY), effect, casts));
-  }
-
-  /** Collects the constants and parameter values that are outside all boolean expressions. */
-  private static void collectStorableLiterals(
-      Relation relation, Portal portal, Set<Scalar> literals) {
-    Relations.listInputs(relation)
-        .forEach(input -> collectStorableLiterals(input, portal, literals));
-    Relations.listScalars(relation)
-        .forEach(scalar -> collectStorableLiterals(scalar, portal, literals));
-  }
-
-  private static void collectStorableLiterals(Scalar scalar, Portal portal, Set<Scalar> literals) {
-    if (scalar.type().equals(Scalar.BOOLEAN)) {
-      return;
-    }
-    switch (scalar) {
-      case Scalar.Constant constant -> literals.add(constant);
-      case Scalar.Parameter(int number, _) when number <= portal.parameterValues.size() ->
-          literals.add(createParameterLiteral(portal, number - 1));
-      case Scalar.Subquery subquery ->
-          collectStorableLiterals(subquery.relation(), portal, literals);
-      default ->
-          Scalars.listOperands(scalar)
-              .forEach(operand -> collectStorableLiterals(operand, portal, literals));
-    }
-  }
-
-  private static Scalar.Constant createParameterLiteral(Portal portal, int index) {
-    return new Scalar.Constant(
-        portal.parameterValues.get(index), portal.prepared.getQuery().parameterTypes().get(index));
-  }
-
-  private static List<Scalar.Constant> listUserTypeLiterals(Portal portal) {
-    AnalyzedQuery query = portal.prepared.getQuery();
-    List<Scalar.Constant> literals = new ArrayList<>();
-    Relations.containsScalar(
-        query.relation(),
-        node -> {
-          if (node instanceof Scalar.Constant constant && constant.text() != null) {
-            literals.add(constant);
-          }
-          return false;
-        });
-    int parameterCount = query.listClientParameterTypeOids().size();
-    for (int index = 0; index < parameterCount; index++) {
-      literals.add(createParameterLiteral(portal, index));
-    }
-    return literals.stream()
-        .filter(literal -> Types.isUserDefined(literal.type()))
-        .distinct()
-        .toList();
   }
 
   /** Refuses a write that could compare a source's time in its rows with the transaction's. */
@@ -577,20 +496,8 @@ final class TableWriter {
         .distinct()
         .forEach(
             typeOids -> editor.get().checkStatementCasts(table, change.text().sql(), typeOids));
-    try {
-      return WriteClock.restorePositions(
-          change.text().sql(), sql, () -> current.changeRows(table, effect, executions));
-    } catch (QueryException failure) {
-      if (!change.command().equals("UPDATE") || !DomainWriteCheck.isRefusal(failure)) {
-        throw failure;
-      }
-      // The refused value may be in the condition, which stores nothing.
-      Portal portal = portals.getFirst();
-      ConditionalUpdate update =
-          ConditionalUpdate.parseUpdate(sql, values.getFirst(), resolveParameterTypes(portal))
-              .orElseThrow(() -> failure);
-      return current.updateRows(table, update);
-    }
+    return WriteClock.restorePositions(
+        change.text().sql(), sql, () -> current.changeRows(table, effect, executions));
   }
 
   private List<Integer> resolveParameterTypes(Portal portal) {

@@ -57,7 +57,7 @@ final class UtilityExpressions {
    * Returns the index of the first of {@code candidates} outside parentheses and brackets, or the
    * number of tokens.
    */
-  static int findToken(List<SqlToken> tokens, int startIndex, String... candidates) {
+  private static int findToken(List<SqlToken> tokens, int startIndex, String... candidates) {
     int depth = 0;
     for (int index = startIndex; index < tokens.size(); index++) {
       SqlToken token = tokens.get(index);

@@ -564,27 +564,33 @@ class TemporaryTableTypesTest {
       }
       assertSqlState(
           statement, "INSERT INTO copy SELECT 1, (SELECT tags || '{bad}') FROM a.posts", "0A000");
-      assertThat(statement.executeUpdate("DELETE FROM copy WHERE tags = '{a}'")).isEqualTo(2);
+      assertSqlState(statement, "DELETE FROM copy WHERE tags <> '{bad}'", "0A000");
+      assertThat(statement.executeUpdate("DELETE FROM copy WHERE tags::text[] = '{a}'"))
+          .isEqualTo(2);
       assertThat(TestCluster.queryRows(connection, "TABLE copy")).isEmpty();
     }
   }
 
   @Test
-  void constraintWithASourceFunctionAllowsALiteralInAnUpdateCondition() throws SQLException {
+  void constraintWithASourceFunctionAllowsALiteralOfTheBaseTypeInAnUpdateCondition()
+      throws SQLException {
     createTaggedTable("drafts");
     try (Connection connection = node.connect("");
         var statement = connection.createStatement()) {
       statement.execute("CREATE TEMP TABLE copy AS TABLE a.drafts");
+      assertSqlState(statement, "UPDATE copy SET id = 2 WHERE tags <> '{bad}'", "0A000");
       assertThatNoException()
-          .isThrownBy(() -> statement.execute("UPDATE copy SET id = 2 WHERE tags = '{a}'"));
+          .isThrownBy(() -> statement.execute("UPDATE copy SET id = 2 WHERE tags::text[] = '{a}'"));
       statement.execute("INSERT INTO copy VALUES (9)");
-      assertThat(statement.executeUpdate("UPDATE ONLY copy SET id = 0 WHERE tags = '{b}'"))
+      assertThat(statement.executeUpdate("UPDATE ONLY copy SET id = 0 WHERE tags::text[] = '{b}'"))
           .isZero();
-      assertSqlState(statement, "UPDATE copy SET tags = '{bad}' WHERE tags = '{a}'", "0A000");
-      assertSqlState(statement, "UPDATE copy SET tags[1] = 'bad' WHERE tags = '{a}'", "0A000");
+      assertSqlState(
+          statement, "UPDATE copy SET tags = '{bad}' WHERE tags::text[] = '{a}'", "0A000");
+      assertSqlState(
+          statement, "UPDATE copy SET tags[1] = 'bad' WHERE tags::text[] = '{a}'", "0A000");
       try (var update =
           connection.prepareStatement(
-              "UPDATE copy c SET id = c.id + ?, tags = coalesce(?, tags) -- comment\nWHERE c.tags = ?")) {
+              "UPDATE copy c SET id = c.id + ?, tags = coalesce(?, tags) -- comment\nWHERE c.tags::text[] = ?")) {
         update.setInt(1, 3);
         update.setObject(2, null, Types.OTHER);
         update.setObject(3, "{a}", Types.OTHER);
