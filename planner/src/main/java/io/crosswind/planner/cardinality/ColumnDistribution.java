@@ -2,7 +2,8 @@ package io.crosswind.planner.cardinality;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.crosswind.planner.cardinality.ConstantFolder.Value;
+import io.crosswind.planner.constant.ApproximateValue;
+import io.crosswind.planner.constant.ValueScale;
 import io.crosswind.planner.schema.ColumnStatistics;
 import io.crosswind.planner.schema.SourceTable;
 import java.util.List;
@@ -18,9 +19,9 @@ final class ColumnDistribution {
   private final ValueScale scale;
   private final double distinctCount;
   private final double nullFraction;
-  private final List<Value> commonValues;
+  private final List<ApproximateValue> commonValues;
   private final List<Double> commonFrequencies;
-  private final List<Value> bounds;
+  private final List<ApproximateValue> bounds;
 
   /** The rows that are neither NULL nor one of the most common values. */
   private final double histogramFraction;
@@ -59,8 +60,10 @@ final class ColumnDistribution {
                     .orElse(ValueScale.TEXT)));
   }
 
-  private static List<Value> parseValues(List<String> texts, ValueScale scale) {
-    return texts.stream().map(text -> Value.ofText(scale, text.stripTrailing())).toList();
+  private static List<ApproximateValue> parseValues(List<String> texts, ValueScale scale) {
+    return texts.stream()
+        .map(text -> ApproximateValue.ofText(scale, text.stripTrailing()))
+        .toList();
   }
 
   ValueScale getScale() {
@@ -72,7 +75,7 @@ final class ColumnDistribution {
   }
 
   /** Returns the frequency of {@code value}, or the mean frequency if it is unknown. */
-  double estimateEqual(@Nullable Value value) {
+  double estimateEqual(@Nullable ApproximateValue value) {
     if (value == null) {
       return (1 - nullFraction) / Math.max(1, distinctCount);
     }
@@ -85,7 +88,7 @@ final class ColumnDistribution {
   }
 
   /** Returns the rows below {@code value}, or up to it if {@code isInclusive}. */
-  double estimateBelow(Value value, boolean isInclusive) {
+  double estimateBelow(ApproximateValue value, boolean isInclusive) {
     double commonFraction = 0;
     boolean isCommon = false;
     for (int index = 0; index < commonValues.size(); index++) {
@@ -113,7 +116,8 @@ final class ColumnDistribution {
         commonFraction += commonFrequencies.get(index);
       }
     }
-    double matchCount = (double) bounds.stream().map(Value::text).filter(predicate).count();
+    double matchCount =
+        (double) bounds.stream().map(ApproximateValue::text).filter(predicate).count();
     double priorWeight = bounds.isEmpty() ? 1 : 10;
     return commonFraction
         + histogramFraction
@@ -132,7 +136,7 @@ final class ColumnDistribution {
         bounds.isEmpty()
             ? 0
             : histogramFraction
-                * bounds.stream().mapToDouble(Value::number).average().orElseThrow();
+                * bounds.stream().mapToDouble(ApproximateValue::number).average().orElseThrow();
     for (int index = 0; index < commonValues.size(); index++) {
       sum += commonFrequencies.get(index) * commonValues.get(index).number();
     }
@@ -144,12 +148,12 @@ final class ColumnDistribution {
     return bounds.isEmpty() ? Double.NaN : bounds.getFirst().number();
   }
 
-  private double locateInHistogram(Value value) {
+  private double locateInHistogram(ApproximateValue value) {
     if (bounds.size() < 2) {
       return 0.5;
     }
     int belowCount = 0;
-    for (Value bound : bounds) {
+    for (ApproximateValue bound : bounds) {
       belowCount += compareValues(bound, value) < 0 ? 1 : 0;
     }
     if (belowCount == 0 || belowCount == bounds.size()) {
@@ -160,7 +164,7 @@ final class ColumnDistribution {
     return (belowCount - 1 + (Double.isFinite(offset) ? offset : 0.5)) / (bounds.size() - 1);
   }
 
-  private int compareValues(Value columnValue, Value value) {
+  private int compareValues(ApproximateValue columnValue, ApproximateValue value) {
     return scale == ValueScale.TEXT || value.scale() == ValueScale.TEXT
         ? columnValue.text().compareToIgnoreCase(value.text().stripTrailing())
         : Double.compare(columnValue.number(), value.number());

@@ -1,6 +1,7 @@
 package io.crosswind.planner.cardinality;
 
 import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.constant.ValueScale;
 import io.crosswind.planner.transfer.KeyFilter;
 import io.crosswind.planner.transfer.KeySource;
 import io.crosswind.planner.transfer.ValueCounts;

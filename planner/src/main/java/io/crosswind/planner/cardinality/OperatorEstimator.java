@@ -26,6 +26,8 @@ import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.SortKey;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.constant.ApproximateValue;
+import io.crosswind.planner.constant.ConstantEvaluator;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.transfer.KeyFilter;
 import io.crosswind.planner.transfer.ValueCounts;
@@ -99,13 +101,13 @@ public final class OperatorEstimator {
   static double countFunctionRows(Scalar item) {
     if (item instanceof Call(var routine, var arguments, var _) && !arguments.isEmpty()) {
       if (routine.name().equals("unnest")) {
-        List<Scalar> elements = ConstantFolder.listElements(arguments.getFirst());
+        List<Scalar> elements = ConstantEvaluator.estimateElements(arguments.getFirst());
         return elements == null ? SelectivityEstimator.DEFAULT_ARRAY_LENGTH : elements.size();
       }
       if (routine.name().equals("generate_series")) {
         double[] values =
             arguments.stream()
-                .map(ConstantFolder::foldConstant)
+                .map(ConstantEvaluator::estimateValue)
                 .mapToDouble(value -> value == null ? Double.NaN : value.number())
                 .toArray();
         double count = 1 + (values[1] - values[0]) / (values.length > 2 ? values[2] : 1);
@@ -161,7 +163,7 @@ public final class OperatorEstimator {
   private static double estimateTail(Scalar conjunct, Estimate input) {
     if (conjunct instanceof Comparison(var comparator, var left, var right)
         && (comparator == Comparator.GREATER || comparator == Comparator.GREATER_OR_EQUAL)) {
-      ConstantFolder.Value bound = ConstantFolder.foldConstant(right);
+      ApproximateValue bound = ConstantEvaluator.estimateValue(right);
       double ratio =
           (bound == null ? Double.NaN : Math.max(0, bound.number()))
               / input.statistics().getMeanTotal(left);

@@ -16,6 +16,7 @@ import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.cardinality.AccessPaths.IndexCondition;
 import io.crosswind.planner.cardinality.AccessPaths.Path;
+import io.crosswind.planner.constant.ConstantEvaluator;
 import io.crosswind.planner.cost.Quantity;
 import io.crosswind.planner.cost.Quantity.Term;
 import io.crosswind.planner.cost.QueryCorrections;
@@ -293,7 +294,7 @@ final class ScanModel {
     double keyCount = 0;
     for (Scalar conjunct : conjuncts) {
       if (conjunct instanceof ArrayComparison comparison) {
-        List<Scalar> elements = ConstantFolder.listElements(comparison.array());
+        List<Scalar> elements = ConstantEvaluator.estimateElements(comparison.array());
         keyCount = elements == null ? SelectivityEstimator.DEFAULT_ARRAY_LENGTH : elements.size();
       } else if (!(conjunct instanceof Comparison comparison
           && SelectivityEstimator.isInequality(comparison.comparator()))) {

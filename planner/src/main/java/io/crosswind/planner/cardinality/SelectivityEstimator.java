@@ -13,7 +13,9 @@ import io.crosswind.planner.algebra.Scalar.NullTest;
 import io.crosswind.planner.algebra.Scalar.Or;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
-import io.crosswind.planner.cardinality.ConstantFolder.Value;
+import io.crosswind.planner.constant.ApproximateValue;
+import io.crosswind.planner.constant.ConstantEvaluator;
+import io.crosswind.planner.constant.ValueScale;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -102,7 +104,7 @@ final class SelectivityEstimator {
   static double estimateUnknownRange(
       @Nullable ColumnDistribution column, Scalar first, Scalar second) {
     double fraction =
-        Math.abs(ConstantFolder.foldDifference(first, second))
+        Math.abs(ConstantEvaluator.estimateDifference(first, second))
             / (column == null ? Double.NaN : column.computeSpan());
     return fraction > 0 ? Math.min(1, fraction) : DEFAULT_RANGE;
   }
@@ -136,7 +138,7 @@ final class SelectivityEstimator {
             ? call.arguments().getFirst()
             : bound.left();
     ColumnDistribution column = findDistribution(operand);
-    Value value = ConstantFolder.foldConstant(bound.right());
+    ApproximateValue value = ConstantEvaluator.estimateValue(bound.right());
     boolean isInclusive = bound.comparator().getSymbol().endsWith("=");
     if (column == null || value == null || value.scale() != column.getScale()) {
       range.unknownUpper = isUpper ? bound.right() : range.unknownUpper;
@@ -169,7 +171,7 @@ final class SelectivityEstimator {
       case Comparison comparison -> {
         Comparison directed = putColumnFirst(comparison);
         double equal =
-            estimateEquality(directed.left(), ConstantFolder.foldConstant(directed.right()));
+            estimateEquality(directed.left(), ConstantEvaluator.estimateValue(directed.right()));
         yield comparison.comparator() == Comparator.NOT_EQUAL
             ? estimateComplement(directed.left(), equal)
             : equal;
@@ -177,7 +179,7 @@ final class SelectivityEstimator {
       case ArrayComparison comparison -> estimateArrayComparison(comparison);
       case Call call when call.arguments().size() == 2 -> estimateMatch(call);
       case Variable _ when findDistribution(predicate) != null ->
-          estimateEquality(predicate, Value.ofText(ValueScale.TEXT, "t"));
+          estimateEquality(predicate, ApproximateValue.ofText(ValueScale.TEXT, "t"));
       case Constant constant -> constant.equals(Constant.TRUE) ? 1 : 0;
       default -> DEFAULT_PREDICATE;
     };
@@ -192,7 +194,7 @@ final class SelectivityEstimator {
   private double estimateMatch(Call call) {
     String symbol = call.routine().name();
     double selectivity = DEFAULT_MATCH;
-    Value value = ConstantFolder.foldConstant(call.arguments().getLast());
+    ApproximateValue value = ConstantEvaluator.estimateValue(call.arguments().getLast());
     if (symbol.contains("~~") && value != null) {
       var pattern = new LikePattern(value.text(), symbol.endsWith("*"));
       ColumnDistribution column = findDistribution(call.arguments().getFirst());
@@ -206,7 +208,7 @@ final class SelectivityEstimator {
         : selectivity;
   }
 
-  private double estimateEquality(Scalar operand, @Nullable Value value) {
+  private double estimateEquality(Scalar operand, @Nullable ApproximateValue value) {
     ColumnDistribution column = findDistribution(operand);
     if (column != null) {
       return column.estimateEqual(value);
@@ -227,14 +229,14 @@ final class SelectivityEstimator {
     if (isInequality(comparison.comparator())) {
       return DEFAULT_INEQUALITY;
     }
-    List<Scalar> elements = ConstantFolder.listElements(comparison.array());
+    List<Scalar> elements = ConstantEvaluator.estimateElements(comparison.array());
     double sum = 0;
     if (elements == null) {
       sum = DEFAULT_ARRAY_LENGTH * estimateEquality(comparison.left(), null);
     } else {
       int sampleSize = Math.min(elements.size(), MAX_SAMPLED_ELEMENT_COUNT);
       for (int index = 0; index < sampleSize; index++) {
-        Value value = ConstantFolder.foldConstant(elements.get(index));
+        ApproximateValue value = ConstantEvaluator.estimateValue(elements.get(index));
         sum += estimateEquality(comparison.left(), value) * elements.size() / sampleSize;
       }
     }

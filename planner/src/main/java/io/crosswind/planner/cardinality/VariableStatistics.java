@@ -12,6 +12,7 @@ import io.crosswind.planner.algebra.Scalar.Subquery;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.constant.ValueScale;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.transfer.ValueCounts;

@@ -2,7 +2,6 @@ package io.crosswind.planner.rules;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Project;
 import io.crosswind.planner.algebra.Relation.Values;
@@ -25,6 +24,7 @@ import io.crosswind.planner.algebra.Scalar.Subquery;
 import io.crosswind.planner.algebra.Scalar.SubqueryKind;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.constant.ConstantEvaluator;
 import io.crosswind.planner.schema.ValueType;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,9 +128,7 @@ final class ExpressionSimplifier {
         && Types.isOrderedScalar(call.type())) {
       return new Constant(null, call.type());
     }
-    List<Constant> constants = Lists.transform(arguments, argument -> (Constant) argument);
-    return Objects.requireNonNullElse(
-        ConstantEvaluator.evaluateCall(routine, constants, call.type()), call);
+    return Objects.requireNonNullElse(ConstantEvaluator.evaluateCall(call), call);
   }
 
   private static Scalar castElements(ArrayConstructor array, Call cast) {

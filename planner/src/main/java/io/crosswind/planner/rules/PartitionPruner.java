@@ -18,6 +18,7 @@ import io.crosswind.planner.algebra.Scalar.Or;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.constant.ConstantEvaluator;
 import io.crosswind.planner.plan.ConstantArrays;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.LogicalTable;

@@ -1,4 +1,4 @@
-package io.crosswind.planner.cardinality;
+package io.crosswind.planner.constant;
 
 import com.google.common.primitives.Doubles;
 import java.time.LocalDate;
@@ -9,20 +9,23 @@ import java.util.regex.Pattern;
  * Maps the text of a value to a number that preserves its order, for interpolation in histograms.
  * The mapping is approximate: it ignores time zones and collations, and so serves estimates only.
  */
-enum ValueScale {
+public enum ValueScale {
   NUMBER,
   /** Seconds since 1970. */
   TIME,
   TEXT;
 
-  static final double SECONDS_PER_DAY = 86_400;
+  public static final double SECONDS_PER_DAY = 86_400;
 
+  private static final Pattern INTERVAL_PART =
+      Pattern.compile("([+-]?\\d{1,9}) (year|mon|day)s?|([+-]?)(\\d{1,9}):(\\d\\d):(\\d\\d)");
+  private static final double DAYS_PER_MONTH = 30.4375;
   private static final Pattern NUMBER_TYPE =
       Pattern.compile("smallint|integer|bigint|real|double precision|oid|numeric(\\(.*\\))?");
   private static final Pattern ISO_TIME =
       Pattern.compile("(\\d{4})-(\\d\\d)-(\\d\\d)(?:[ T](\\d\\d):(\\d\\d):(\\d\\d))?");
 
-  static ValueScale ofType(String typeName) {
+  public static ValueScale ofType(String typeName) {
     if (typeName.equals("date") || typeName.startsWith("timestamp")) {
       return TIME;
     }
@@ -58,5 +61,31 @@ enum ValueScale {
               + Integer.parseInt(matcher.group(6));
     }
     return seconds;
+  }
+
+  /** Parses the {@code postgres} interval style; returns NaN for any other. */
+  static double parseInterval(String text) {
+    Matcher matcher = INTERVAL_PART.matcher(text);
+    double seconds = 0;
+    boolean hasPart = false;
+    while (matcher.find()) {
+      hasPart = true;
+      if (matcher.group(1) != null) {
+        double unitDays =
+            switch (matcher.group(2)) {
+              case "year" -> 12 * DAYS_PER_MONTH;
+              case "mon" -> DAYS_PER_MONTH;
+              default -> 1;
+            };
+        seconds += Math.rint(Double.parseDouble(matcher.group(1)) * unitDays) * SECONDS_PER_DAY;
+      } else {
+        seconds +=
+            (matcher.group(3).equals("-") ? -1 : 1)
+                * (Double.parseDouble(matcher.group(4)) * 3600
+                    + Double.parseDouble(matcher.group(5)) * 60
+                    + Double.parseDouble(matcher.group(6)));
+      }
+    }
+    return hasPart ? seconds : Double.NaN;
   }
 }
