@@ -101,6 +101,10 @@
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx4g ${test.jvm.options}</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <environmentVariables>
+              <!-- The nodes that a test starts inherit it. -->
+              <CROSSWIND_VALIDATE_PLANS>true</CROSSWIND_VALIDATE_PLANS>
+            </environmentVariables>
             <systemPropertyVariables>
               <crosswind.home>${maven.multiModuleProjectDirectory}</crosswind.home>
             </systemPropertyVariables>

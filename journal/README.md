@@ -25,6 +25,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Searching plans in a few milliseconds](planner-search.md)
 - [How the planner represents SQL](planner-sql-representation.md)
 - [The order of a top-level `UNION ALL`](planner-union-order.md)
+- [Named rules and plan validation](planner-plan-validation.md)
+- [One constant evaluator](planner-constant-evaluation.md)
 - [Planning time](planning-time.md)
 
 ## Cost model

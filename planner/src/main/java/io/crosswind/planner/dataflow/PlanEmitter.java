@@ -25,6 +25,7 @@ import io.crosswind.planner.plan.WorkEstimate.Work;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.validation.PlanValidator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -177,6 +178,9 @@ public final class PlanEmitter {
       case Task.Selection selection -> operation = selection.operations().apply(layout);
       case Task.Evaluation task -> {
         Relation relation = requireNonNull(bound.relation());
+        if (PlanValidator.IS_ENABLED) {
+          PlanValidator.validatePlan("physical planning", relation);
+        }
         if (task.engine() == Engine.SOURCE) {
           return statementEmitter.createStatements(
               fragment,

@@ -24,6 +24,8 @@ import io.crosswind.planner.plan.JavaSupport;
 import io.crosswind.planner.request.PlanningRequest;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.rules.Normalizer;
+import io.crosswind.planner.rules.Rule;
+import io.crosswind.planner.rules.RuleTrace;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.ValueType;
 import java.util.Collections;
@@ -72,7 +74,8 @@ public final class LogicalQuery implements Capabilities {
             && settings.equals(settings.toPortable())
             && (!hasTimestampsWithZone(normalized)
                 || request.timeZones().agreeOn(List.copyOf(sources), settings.timeZone()));
-    root = localityRewriter.rewrite(new DisjunctionSplitter(this).splitDisjunctions(normalized));
+    Rule splitting = Rule.of("SplitDisjunctions", new DisjunctionSplitter(this)::splitDisjunctions);
+    root = groupByLocation(RuleTrace.NONE.applyRule(splitting, normalized));
   }
 
   public RelationEstimator getEstimator() {
@@ -119,7 +122,12 @@ public final class LogicalQuery implements Capabilities {
 
   /** Returns a rewritten subtree in the form that the physical planners expect. */
   Relation normalize(Relation relation) {
-    return localityRewriter.rewrite(Normalizer.applyRules(relation, request, allocator));
+    return groupByLocation(Normalizer.applyRules(relation, request, allocator));
+  }
+
+  private Relation groupByLocation(Relation relation) {
+    return RuleTrace.NONE.applyRule(
+        Rule.of("GroupByLocation", localityRewriter::rewrite), relation);
   }
 
   /** Computes a value once for a subtree, so that all plans share its variables and identity. */

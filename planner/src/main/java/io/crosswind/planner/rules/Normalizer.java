@@ -8,9 +8,9 @@ import io.crosswind.planner.algebra.Relation.With;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.VariableAllocator;
-import io.crosswind.planner.error.PlanningCancellation;
 import io.crosswind.planner.request.PlanningRequest;
 import io.crosswind.planner.request.Rewrite;
+import io.crosswind.planner.validation.PlanValidator;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -25,22 +25,35 @@ public final class Normalizer {
 
   private final PlanningRequest request;
   private final VariableAllocator allocator;
+  private final RuleTrace trace;
   private Relation relation;
 
-  private Normalizer(Relation relation, PlanningRequest request, VariableAllocator allocator) {
+  private Normalizer(
+      Relation relation, PlanningRequest request, VariableAllocator allocator, RuleTrace trace) {
     this.relation = relation;
     this.request = request;
     this.allocator = allocator;
+    this.trace = trace;
   }
 
   /** Binds the query of {@code request} and applies the rules. */
   public static Relation normalize(PlanningRequest request, VariableAllocator allocator) {
-    var normalizer = new Normalizer(QueryBinder.bindQuery(request, allocator), request, allocator);
+    return normalize(request, allocator, RuleTrace.NONE);
+  }
+
+  /** Records the rules in {@code trace}. */
+  public static Relation normalize(
+      PlanningRequest request, VariableAllocator allocator, RuleTrace trace) {
+    if (PlanValidator.IS_ENABLED) {
+      PlanValidator.validatePlan("analysis", request.relation());
+    }
+    var normalizer = new Normalizer(request.relation(), request, allocator, trace);
+    normalizer.applyRule("BindQuery", _ -> QueryBinder.bindQuery(request, allocator));
     normalizer.applyRules(/* isResult= */ true);
     // A second application would add a second reduction.
     if (normalizer.isEnabled(Rewrite.SUBQUERY_FLATTENING)
         && normalizer.hasOperator(ArrayJoins::isCandidate)) {
-      normalizer.applyRule(new ArrayJoins(allocator)::expandArrays);
+      normalizer.applyRule("ExpandArrayJoins", new ArrayJoins(allocator)::expandArrays);
       normalizer.applyRules(/* isResult= */ false);
     }
     return OutputFunctions.formatResult(normalizer.relation, request.catalog(), allocator);
@@ -49,7 +62,8 @@ public final class Normalizer {
   /** Keeps the columns of {@code subtree}, which may have free variables and common tables. */
   public static Relation applyRules(
       Relation subtree, PlanningRequest request, VariableAllocator allocator) {
-    return new Normalizer(subtree, request, allocator).applyRules(/* isResult= */ false);
+    return new Normalizer(subtree, request, allocator, RuleTrace.NONE)
+        .applyRules(/* isResult= */ false);
   }
 
   /**
@@ -58,10 +72,19 @@ public final class Normalizer {
    * materialized.
    */
   public static Relation flatten(Relation query, VariableAllocator allocator) {
-    return CommonTables.inlineCheapTables(
-        new ColumnPruner(/* keepsNestedOrder= */ true)
-            .pruneColumns(VolatileWindowKeys.resolveReferences(query)),
-        allocator);
+    Relation pruned =
+        RuleTrace.NONE.applyRule(
+            createPruningRule(/* keepsNestedOrder= */ true),
+            VolatileWindowKeys.resolveReferences(query));
+    return RuleTrace.NONE.applyRule(createInliningRule(allocator), pruned);
+  }
+
+  private static Rule createPruningRule(boolean keepsNestedOrder) {
+    return Rule.of("PruneColumns", plan -> new ColumnPruner(keepsNestedOrder).pruneColumns(plan));
+  }
+
+  private static Rule createInliningRule(VariableAllocator allocator) {
+    return Rule.of("InlineCommonTables", plan -> CommonTables.inlineCheapTables(plan, allocator));
   }
 
   /** {@code isResult} tells whether the relation is a whole query that no rule has changed. */
@@ -71,46 +94,49 @@ public final class Normalizer {
     // evaluates none beyond a LIMIT.
     boolean isFallback = !isEnabled(Rewrite.ALL);
     var constraints = new Constraints(request.catalog());
-    applyRule(new ColumnPruner(/* keepsNestedOrder= */ true)::pruneColumns);
-    applyRule(ExpressionSimplifier::simplifyExpressions);
+    applyRule(createPruningRule(/* keepsNestedOrder= */ true));
+    applyRule("SimplifyExpressions", ExpressionSimplifier::simplifyExpressions);
     boolean isFlattening = isEnabled(Rewrite.SUBQUERY_FLATTENING);
     if (isFlattening && hasOperator(With.class::isInstance)) {
-      applyRule(each -> CommonTables.inlineCheapTables(each, allocator));
+      applyRule(createInliningRule(allocator));
     }
     simplifyOperators();
     pushPredicates(false);
     // No condition moves below the row numbers that this rule adds, so it follows the pushdown.
-    applyRule(each -> SortKeyPropagator.propagateKeys(each, constraints, allocator));
+    applyRule(
+        "PropagateSortKeys", each -> SortKeyPropagator.propagateKeys(each, constraints, allocator));
     if (isResult && !isFallback) {
       applyRule(
+          "SortUnionResult",
           each -> SortKeyPropagator.sortUnionResult(each, isTopLevelUnion, constraints, allocator));
     }
     if (isFallback) {
-      applyRule(each -> Relations.rewrite(each, LateConditions::addBarrier));
-      applyRule(each -> Relations.rewrite(each, LateConditions::preserveJoinOrder));
+      applyRule(Rule.ofOperators("AddConditionBarriers", LateConditions::addBarrier));
+      applyRule(Rule.ofOperators("PreserveJoinOrder", LateConditions::preserveJoinOrder));
     }
     if (!isEnabled(FALLIBLE_PUSHDOWN)) {
-      applyRule(each -> Relations.rewrite(each, LateConditions::limitByKeyPrefix));
+      applyRule(Rule.ofOperators("LimitByKeyPrefix", LateConditions::limitByKeyPrefix));
     }
     if (isFlattening && hasOperator(Normalizer::isNested)) {
-      applyRule(new ColumnPruner()::pruneColumns);
+      applyRule(createPruningRule(/* keepsNestedOrder= */ false));
       applyRule(
+          "UnnestSubqueries",
           new SubqueryUnnester(constraints, allocator, isEnabled(FALLIBLE_PUSHDOWN))
               ::unnestSubqueries);
       simplifyOperators();
       pushPredicates(true);
     }
     if (isEnabled(Rewrite.PARTITION_PRUNING)) {
-      applyRule(new PartitionPruner(request.catalog())::prunePartitions);
+      applyRule("PrunePartitions", new PartitionPruner(request.catalog())::prunePartitions);
     }
     simplifyOperators();
-    applyRule(new ColumnPruner(/* keepsNestedOrder= */ isFallback)::pruneColumns);
+    applyRule(createPruningRule(/* keepsNestedOrder= */ isFallback));
     simplifyOperators();
     if (isEnabled(Rewrite.TOP_N_PUSHDOWN) && hasOperator(Relations::isBarrier)) {
-      applyRule(each -> Relations.rewrite(each, Barriers::pushComparisons));
+      applyRule(Rule.ofOperators("PushComparisonsIntoBarriers", Barriers::pushComparisons));
     }
     if (isEnabled(Rewrite.TOP_N_PUSHDOWN) && hasOperator(Window.class::isInstance)) {
-      applyRule(WindowLimits::limitWindows);
+      applyRule("LimitWindows", WindowLimits::limitWindows);
     }
     return relation;
   }
@@ -121,9 +147,9 @@ public final class Normalizer {
   }
 
   private void simplifyOperators() {
-    applyRule(each ->
-        Relations.rewrite(
-            each,
+    applyRule(
+        Rule.ofOperators(
+            "SimplifyOperators",
             operator ->
                 ProjectionMerger.mergeInputs(
                     OperatorSimplifier.simplifyOperator(operator),
@@ -143,15 +169,19 @@ public final class Normalizer {
               ? FallibleVariables.listLeakproofVariables(relation)
               : Set.of();
       applyRule(
+          "PushPredicates",
           new PredicatePushdown(inference, allocator, isEnabled(FALLIBLE_PUSHDOWN), outerVariables)
               ::pushPredicates);
       simplifyOperators();
     }
   }
 
-  private void applyRule(UnaryOperator<Relation> rule) {
-    PlanningCancellation.throwIfCancelled();
-    relation = rule.apply(relation);
+  private void applyRule(String name, UnaryOperator<Relation> rewrite) {
+    applyRule(Rule.of(name, rewrite));
+  }
+
+  private void applyRule(Rule rule) {
+    relation = trace.applyRule(rule, relation);
   }
 
   private boolean hasOperator(Predicate<Relation> predicate) {

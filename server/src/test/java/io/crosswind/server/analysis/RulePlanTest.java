@@ -10,14 +10,20 @@ import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.cardinality.RelationEstimator;
 import io.crosswind.planner.request.PlanningRequest;
 import io.crosswind.planner.rules.Normalizer;
+import io.crosswind.planner.rules.RuleTrace;
+import io.crosswind.planner.rules.RuleTrace.Step;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.IntFunction;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -27,9 +33,13 @@ import org.junit.jupiter.api.io.TempDir;
  * Compares the normal form of each query in {@code rules.plan} with the expected tree, and bounds
  * the size of the result for large queries. With {@code -DplanFile=PATH} it writes the actual
  * trees.
+ *
+ * <p>A case has a line {@code -- normalize} with the directives {@code expected_rule=NAME} for each
+ * rule that must fire, and {@code unexpected_rule=NAME} for each that must not.
  */
 class RulePlanTest {
   private static final String SEPARATOR = "\n----\n";
+  private static final Pattern DIRECTIVE = Pattern.compile("\\b(un)?expected_rule=(\\w+)");
   private static AlgebraFixture fixture;
 
   @BeforeAll
@@ -43,16 +53,19 @@ class RulePlanTest {
   }
 
   private static Relation normalize(String sql) {
+    return normalize(sql, RuleTrace.NONE);
+  }
+
+  private static Relation normalize(String sql, RuleTrace trace) {
     PlanningRequest request = fixture.createRequest(sql, Set.of());
-    return Normalizer.normalize(request, new VariableAllocator(request.nextVariableId()));
+    return Normalizer.normalize(request, new VariableAllocator(request.nextVariableId()), trace);
   }
 
   @Test
   void queriesHaveTheExpectedNormalForm() throws IOException {
     String expected = AlgebraFixture.readResource("rules.plan");
     var actual = new StringJoiner("\n");
-    for (String testCase : Splitter.on("\n\n").split(expected)) {
-      String sql = testCase.substring(0, testCase.indexOf(SEPARATOR.stripTrailing()));
+    for (String sql : listQueries(expected)) {
       actual.add(sql + SEPARATOR + Relations.formatTree(normalize(sql)));
     }
     String path = System.getProperty("planFile");
@@ -60,6 +73,40 @@ class RulePlanTest {
       Files.writeString(Path.of(path), actual.toString());
     }
     assertThat(actual.toString()).isEqualTo(expected);
+  }
+
+  @Test
+  void queriesFireTheExpectedRules() throws IOException {
+    Set<String> appliedRules = new HashSet<>();
+    Set<String> namedRules = new HashSet<>();
+    var assertions = new SoftAssertions();
+    for (String sql : listQueries(AlgebraFixture.readResource("rules.plan"))) {
+      RuleTrace trace = RuleTrace.startRecording();
+      normalize(sql, trace);
+      trace.listSteps().forEach(step -> appliedRules.add(step.ruleName()));
+      List<String> firedRules =
+          trace.listSteps().stream().filter(Step::hasFired).map(Step::ruleName).distinct().toList();
+      List<MatchResult> directives = DIRECTIVE.matcher(sql).results().toList();
+      assertions.assertThat(directives).as("%s%nfired %s", sql, firedRules).isNotEmpty();
+      for (MatchResult directive : directives) {
+        namedRules.add(directive.group(2));
+        if (directive.group(1) == null) {
+          assertions.assertThat(firedRules).as(sql).contains(directive.group(2));
+        } else {
+          assertions.assertThat(firedRules).as(sql).doesNotContain(directive.group(2));
+        }
+      }
+    }
+    // A misspelled unexpected_rule would always hold.
+    assertions.assertThat(appliedRules).containsAll(namedRules);
+    assertions.assertAll();
+  }
+
+  private static List<String> listQueries(String planFile) {
+    return Splitter.on("\n\n")
+        .splitToStream(planFile)
+        .map(testCase -> testCase.substring(0, testCase.indexOf(SEPARATOR.stripTrailing())))
+        .toList();
   }
 
   @Test

@@ -105,6 +105,7 @@ public final class DifferentialCommand implements Callable<Integer> {
           .startCluster(
               deployment
                   .createClusterSpec(layout)
+                  .withEnvironmentVariable(TestCluster.PLAN_VALIDATION_VARIABLE, "true")
                   .withConfiguration("limits", Map.of("max_queue_ms", Integer.MAX_VALUE)));
       List<String> queries =
           workload.createOneQueryPerTemplate(firstSeed).stream().map(Query::sql).toList();

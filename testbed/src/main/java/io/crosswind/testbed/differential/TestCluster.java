@@ -27,6 +27,9 @@ import java.util.stream.Stream;
 
 /** Starts sources that differ in time zone, collation and encoding, and loads tables into them. */
 final class TestCluster {
+  /** Makes a node check each plan after each rewrite. */
+  static final String PLAN_VALIDATION_VARIABLE = "CROSSWIND_VALIDATE_PLANS";
+
   /** These have the locale of the reference. */
   static final ImmutableList<String> PLAIN_SOURCES = ImmutableList.of("s0", "s1", "s2", "s3");
 
@@ -88,6 +91,7 @@ final class TestCluster {
       fleet.startCluster(
           versions.configureCluster(
               new ClusterSpec(layout, placements.toList())
+                  .withEnvironmentVariable(PLAN_VALIDATION_VARIABLE, "true")
                   .withConfiguration("planner", Map.of("trust_statistics", true))
                   // False statistics make the predicted wait meaningless.
                   .withConfiguration("limits", Map.of("max_queue_ms", Integer.MAX_VALUE))));
