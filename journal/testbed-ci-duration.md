@@ -27,7 +27,7 @@ One run of 0.3.0 with 14 test JVMs, on 32 cores that other builds shared (load a
 | `QuorumLossTest` | 173 | Outages in real time |
 | `OpenOverloadBugsTest` | 168 | Saturates a core on purpose |
 
-`scripts/test-durations.tsv` lists every class. `scripts/print-test-durations` prints it from the reports.
+`scripts/test-durations.tsv` lists every class, from a later run. `scripts/print-test-durations` prints it from the reports.
 
 ## Changes
 
@@ -40,6 +40,8 @@ One run of 0.3.0 with 14 test JVMs, on 32 cores that other builds shared (load a
 | Intermittent tests in their own target | About 600 s of class time, including the tests that saturate cores |
 
 The phases get disjoint cores because tests assert that a healthy node does not count as stalled, and the demo and the differential tests use all the CPU time that they get. The JVMs of one phase share its cores, since most of them wait at any moment. With fewer than 24 cores the demo and the fault run follow the tests, and with fewer than 16 the modules also run sequentially. Two cores get one JVM, as before.
+
+As a stress test, all phases ran at once on 11 shared cores, unpinned, with seven JVMs for the server and two for the testbed (the machine's load average reached 105). That took 17.7 minutes and 8,650 s of CPU time: build 142 s, server 875 s, planner 117 s, testbed 791 s, demo 76 s, faults 112 s. Two classes failed, both regardless of the load.
 
 ## Shared resources
 
@@ -62,5 +64,7 @@ The phases get disjoint cores because tests assert that a healthy node does not 
 ## Intermittent tests
 
 `@IntermittentFailure` turned a failed assertion into a skip. Now it only tags the test for `make test-intermittent`, which runs it five times and requires the range of pass rates in `scripts/intermittent-tests.tsv`. Of 23 tests, in five runs on shared cores, three always passed, four sometimes and 16 never.
+
+Another test aborted itself on a timeout, and now has the annotation too.
 
 None became an expected failure in CI. Each depends on a race or on the machine's speed, and one unexpected pass would fail the whole run. A test that rarely passes can only show that its issue is fixed, or that another exception has appeared.
