@@ -92,3 +92,13 @@ for the nodes) was bound by CPU, and shows no difference beyond its noise:
 | 1 | 4.7 s, 9.5 s | 3.8 s, 10.8 s |
 | 2 | 4.5 s, 2 refusals | 4.9 s, 9.5 s |
 | 3 | 2.1 s, 4.3 s | 2.2 s, 4.2 s |
+
+With bursts of 8 and the order of the builds reversed, the median was higher for each seed. Each
+build ran its three seeds in a row on a busy machine, so these runs cannot tell that from noise. Each
+source had a server of its own, and so the same 17 workers in both builds.
+
+| Seed | 0.3.0: p50, p99 | With the budget |
+|---|---|---|
+| 4 | 0.79 s, 1.6 s | 0.83 s, 1.8 s |
+| 5 | 0.62 s, 2.8 s | 0.77 s, 2.3 s |
+| 6 | 0.75 s, 3.1 s | 1.05 s, 3.9 s |
