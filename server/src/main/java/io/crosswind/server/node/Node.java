@@ -228,6 +228,11 @@ public final class Node implements AutoCloseable {
     return cluster;
   }
 
+  @VisibleForTesting
+  public Coordinator getCoordinator() {
+    return coordinator;
+  }
+
   /** Applies a changed configuration file. */
   public void updateConfig(ClusterConfig newConfig) {
     config = newConfig;

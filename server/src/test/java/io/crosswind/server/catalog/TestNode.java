@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.TestConfigs;
+import io.crosswind.server.execution.coordinator.Coordinator;
 import io.crosswind.server.node.Node;
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
@@ -67,6 +68,10 @@ public final class TestNode implements AutoCloseable {
   public void awaitTable(String table) {
     TestPostgres.waitUntil(
         () -> !query("EXPLAIN TABLE " + table).matches("(?s)(42P01|57P03|53000) .*"));
+  }
+
+  public Coordinator getCoordinator() {
+    return node.getCoordinator();
   }
 
   Connection connect(String options) throws SQLException {

@@ -1,5 +1,6 @@
 package io.crosswind.server.execution.coordinator;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.cost.QueryEstimate;
@@ -66,6 +67,16 @@ public final class Coordinator implements QueryService, AutoCloseable {
         .queryLog()
         .onTakeover(
             new QueryTakeover(services, this::buildRequest, this::startTakeover)::takeOverQuery);
+  }
+
+  @VisibleForTesting
+  CoordinatorServices getServices() {
+    return services;
+  }
+
+  @VisibleForTesting
+  ReportRouter getReportRouter() {
+    return reportRouter;
   }
 
   /** Waits until the node accepts queries, and then exercises their path for a few seconds. */
