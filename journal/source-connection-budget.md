@@ -33,7 +33,8 @@ The first four were reasoned about, not built.
 - A standby lends nothing. Its queries hold connections between statements, and the deadlock
   avoidance of `HeldTransactionPool` needs a limit that does not fall.
 - The shares of sources with the same host and port are kept free while they are not connected.
-- A session needs 2 connections. One that does not fit is refused with the limit that would suffice,
+- A session needs 2 connections. A lower `max_connections` than the sources of one address need rises
+  to that, within half of the server's, with a warning. A session that still does not fit is refused with the limit that would suffice,
   and `crosswind check` computes the same from the server instances.
 - The second control connection exists only from a guaranteed share of 5 on, or while a transaction
   is older than 5 s. It would otherwise take a third of each share.
@@ -55,6 +56,9 @@ a worker every 5 s, so closing the last one would only add logins.
 ## Wrong guesses
 - A new session first yielded to every other one that it saw. Three that started together against a
   budget for two were all refused. They now rank by process ID.
+- Any limit was first enforced by refusing sessions. A file that set `max_connections: 5` for each of 12
+  databases, which 0.3.0 served with up to 60 connections, then lost 10 arbitrary sources. Their logins
+  and the nodes' checks reached 14 connections, so the refusal did not even keep the limit.
 - Held transactions first followed the current limit, which is 2 for a moment while the others
   return connections. Queries on a standby then failed as if `max_connections` were 2.
 - Gateways first reported the slots of their current limit. Admission then refused 133 of 200

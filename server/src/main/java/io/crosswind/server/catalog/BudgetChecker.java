@@ -4,6 +4,7 @@ import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.scheduling.ConnectionBudget;
 import io.crosswind.server.source.SchemaReader.ServerCapacity;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,16 +42,25 @@ final class BudgetChecker {
             .map(server -> new ConnectionBudget.Settings(1, server.maxConnections()))
             .reduce(ConnectionBudget.Settings::merge)
             .orElseThrow();
+    // A gateway knows the sources with another spelling of the address only by their claims.
+    String endpoint = group.getFirst().formatEndpoint();
+    int endpointSessionCount =
+        (int) group.stream().filter(server -> server.formatEndpoint().equals(endpoint)).count();
     var budget =
         new ConnectionBudget(
-            capacity.maxConnections(), capacity.canShareSnapshots(), settings, 0, List.of());
+            capacity.maxConnections(),
+            capacity.canShareSnapshots(),
+            new ConnectionBudget.Settings(endpointSessionCount, settings.maxConnections()),
+            0,
+            Collections.nCopies(group.size() - 1, new ConnectionBudget.Claim(0, 0, null)));
     String subject =
         "server %s (%s): "
             .formatted(
-                group.getFirst().formatEndpoint(),
-                group.stream().map(ServerConfig::name).collect(Collectors.joining(", ")));
+                endpoint, group.stream().map(ServerConfig::name).collect(Collectors.joining(", ")));
     if (group.size() > budget.getMaxSessionCount()) {
       report.addError(subject + budget.formatShortage(group.size()));
+    } else if (budget.findLimitWarning().isPresent()) {
+      report.addWarning(subject + budget.findLimitWarning().get());
     } else if (budget.getGuaranteedCount() == ConnectionBudget.MIN_SESSION_CONNECTION_COUNT) {
       report.addWarning(
           subject

@@ -2,6 +2,7 @@ package io.crosswind.server.scheduling;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,12 +77,25 @@ public record ConnectionBudget(
         serverMaxConnections, allowsLending, newSettings, newDemandCount, otherClaims);
   }
 
-  /** Returns the limit for all sessions together. */
+  /**
+   * Returns the limit for all sessions together. A configured limit that cannot connect all sources
+   * of the address rises until it does, but not beyond the default.
+   */
   public int getTotalCount() {
     Integer configuredCount = findConfiguredCount();
-    return configuredCount != null
-        ? configuredCount
-        : Math.max(MIN_SESSION_CONNECTION_COUNT, serverMaxConnections / 2);
+    int defaultCount = Math.max(MIN_SESSION_CONNECTION_COUNT, serverMaxConnections / 2);
+    return configuredCount == null
+        ? defaultCount
+        : Math.max(configuredCount, Math.min(defaultCount, countRequired(settings.sessionCount())));
+  }
+
+  /** Returns a warning with the remedy if the budget is above the configured limit. */
+  public Optional<String> findLimitWarning() {
+    return Optional.ofNullable(findConfiguredCount())
+        .filter(configuredCount -> configuredCount < getTotalCount())
+        .map(configuredCount ->
+            "max_connections applies to the whole server, and %d is too few for its %d sources and replicas; they use %d connections, for one statement at a time each; remove max_connections from all of them, or set it to their total"
+                .formatted(configuredCount, settings.sessionCount(), getTotalCount()));
   }
 
   public int getMaxSessionCount() {
@@ -140,16 +154,15 @@ public record ConnectionBudget(
 
   /** Returns why the budget cannot serve {@code sessionCount} sessions, and the remedy. */
   public String formatShortage(int sessionCount) {
-    int requiredCount = sessionCount * MIN_SESSION_CONNECTION_COUNT;
     return "%d sources and replicas share one server, whose budget of %d connections (%s) serves only %d; set max_connections, which applies to the whole server, to at least %d wherever it is set for them%s"
         .formatted(
             sessionCount,
             getTotalCount(),
-            findConfiguredCount() == null
-                ? "half of the server's max_connections"
-                : "the lowest max_connections among them",
+            Objects.equals(findConfiguredCount(), getTotalCount())
+                ? "the lowest max_connections among them"
+                : "at most half of the server's max_connections",
             getMaxSessionCount(),
-            requiredCount + countSpares(requiredCount),
+            countRequired(sessionCount),
             findConfiguredCount() == null ? " or for any one, or raise the server's own" : "");
   }
 
@@ -176,6 +189,11 @@ public record ConnectionBudget(
                 .flatMap(claim -> Stream.ofNullable(claim.maxConnections())))
         .min(Integer::compare)
         .orElse(null);
+  }
+
+  private static int countRequired(int sessionCount) {
+    int usableCount = sessionCount * MIN_SESSION_CONNECTION_COUNT;
+    return usableCount + countSpares(usableCount);
   }
 
   private static int countSpares(int totalCount) {

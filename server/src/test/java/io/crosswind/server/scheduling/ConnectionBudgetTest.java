@@ -25,6 +25,8 @@ class ConnectionBudgetTest {
     "100,  1,   2, true,   2,  2,  2",
     "100,  1,  80, true,  80, 79, 79",
     "100,  2,  20, true,  20,  7, 12",
+    "100,  3,   4, true,   6,  2,  2",
+    "100, 12,   5, true,  25,  2,  2",
   })
   void dividesTheConnections(
       int serverMaxConnections,
@@ -46,6 +48,13 @@ class ConnectionBudgetTest {
     assertThat(budget.getGuaranteedCount()).isEqualTo(expectedGuaranteedCount);
     assertThat(budget.getTargetCount()).isEqualTo(expectedTargetCount);
     assertThat(budget.getUnreservedCount()).isGreaterThanOrEqualTo(expectedTargetCount);
+  }
+
+  @Test
+  void raisesAConfiguredLimitToAtMostHalfOfTheServer() {
+    var budget = new ConnectionBudget(100, true, new Settings(60, 5), 0, List.of());
+
+    assertThat(budget.getTotalCount()).isEqualTo(50);
   }
 
   @Test

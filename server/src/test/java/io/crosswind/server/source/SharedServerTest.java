@@ -27,8 +27,10 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -155,15 +157,35 @@ class SharedServerTest {
   }
 
   @Test
+  void limitBelowTheMinimumOfAllDatabasesLeavesEachOneWorker() throws IOException {
+    ClusterConfig config = createConfig(0, 6, server.getPort(), _ -> ", max_connections: 5");
+    var report = new CheckReport();
+    new SourceChecker(new PostgresDriver(_ -> null), config, report).checkSources();
+    assertThat(report.formatReport())
+        .contains("5 is too few for its 6 sources and replicas; they use 13", "errors: 0");
+
+    TestGateway gateway = startGateway(config, Duration.ofMinutes(1));
+
+    for (int index = 0; index < 6; index++) {
+      try (SnapshotLease lease = gateway.gateway.openSnapshot("s" + index, false)) {
+        assertThat(queryValue(lease, "SELECT current_database()")).isEqualTo("d" + index);
+      }
+    }
+    assertThat(countConnections()).isEqualTo(12);
+  }
+
+  @Test
   void refusesTheDatabasesBeyondTheBudgetUntilItIsRaised() throws IOException {
-    TestGateway gateway = startGateway(0, 3, _ -> ", max_connections: 4");
-    waitUntil(() -> countReachable(gateway) == 2);
-    String refusedName =
-        gateway.gateway.listOwnedServers().stream()
-            .filter(activity -> !activity.isReachable())
-            .findFirst()
-            .orElseThrow()
-            .server();
+    // The third has another spelling of the address, so the limit does not rise for it.
+    TestGateway gateway = startGateway(4, 7, _ -> ", max_connections: 4");
+    // A session that starts together with the others can be admitted until its next reading.
+    Supplier<List<String>> refusedNames =
+        () ->
+            Stream.of("s4", "s5", "s6")
+                .filter(name -> gateway.gateway.getServer(name).hasConnectionFailed())
+                .toList();
+    waitUntil(() -> countReachable(gateway) == 2 && refusedNames.get().size() == 1);
+    String refusedName = refusedNames.get().getFirst();
 
     try (SnapshotLease lease = gateway.gateway.openSnapshot(refusedName, true)) {
       assertThat(getError(lease, "SELECT 1").message())

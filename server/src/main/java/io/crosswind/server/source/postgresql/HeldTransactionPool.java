@@ -83,7 +83,7 @@ final class HeldTransactionPool {
   /** Waits for a transaction whose snapshot is taken after {@code notBeforeNanos}. */
   HeldTransaction acquireTransaction(long notBeforeNanos, CancellationToken cancellation) {
     if (maxWorkerCount < 2) {
-      throw createLimitError("that needs max_connections of at least 3");
+      throw createLimitError("that needs max_connections of at least 3 for each of its sources");
     }
     long startNanos = System.nanoTime();
     while (true) {

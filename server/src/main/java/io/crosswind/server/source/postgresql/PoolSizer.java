@@ -12,6 +12,9 @@ import io.crosswind.server.scheduling.ConnectionBudget.Claim;
 import io.crosswind.server.source.SourceErrors;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a session's connections within its share of the server's {@link ConnectionBudget}, and
@@ -19,6 +22,8 @@ import java.util.List;
  * confirmed the reservation. No statement waits for the ledger while it has a connection to use.
  */
 final class PoolSizer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PoolSizer.class);
+
   /** A session that has only its guaranteed share owes nothing, except to a new session. */
   private static final Duration SETTLED_INTERVAL = Duration.ofSeconds(4);
 
@@ -68,6 +73,7 @@ final class PoolSizer {
   private long lastQueryNanos = System.nanoTime();
   private long lastRotationNanos = System.nanoTime() - ROTATION_RETENTION_NANOS;
   private boolean needsSecondControl;
+  private String lastWarning = "";
 
   /** Whether the session only finishes its queries, within a limit that no longer changes. */
   private boolean isFrozen;
@@ -198,6 +204,11 @@ final class PoolSizer {
               budget.formatShortage(
                   Math.max(budget.settings().sessionCount(), reading.otherClaims().size() + 1))));
     }
+    Optional<String> warning = budget.findLimitWarning();
+    if (warning.isPresent() && !warning.get().equals(lastWarning)) {
+      LOGGER.warn("server {}: {}", session.getServer().name(), warning.get());
+    }
+    lastWarning = warning.orElse("");
     applyLimit(Math.min(claim.reservedCount(), budget.getUnreservedCount()));
   }
 
