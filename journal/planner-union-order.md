@@ -7,7 +7,7 @@
 | Option | Result |
 |---|---|
 | State it as a limit | Rejected: it was ranked the likeliest of the known differences. |
-| Read the result's streams branch by branch | Not built. It needs no sort, but each sorted branch must become one stream, and the groups of streams must survive plan switches, hedges and server moves. It does not help a `LIMIT`. |
+| Read the result's streams branch by branch at the client | Not built. It needs no sort, but each sorted branch must become one stream, and the groups of streams must survive plan switches, hedges and server moves. It does not help a `LIMIT`. |
 | Sort by the branch's index, then by its own keys | Chosen. The order is a part of the algebra, so every plan and switch keeps it. |
 
 ## Design
@@ -20,9 +20,17 @@ A union in `FROM` is sorted only if a branch has `ORDER BY`, which covers client
 
 The fallback plan adds no sort, because one PostgreSQL appends the branches. That keeps a branch beyond the `LIMIT` from raising its error, through the retry after a data error.
 
-## Cost
+## The sort is not executed
 
-The first row waits for all branches. `COPY` of two branches of 1,000,000 rows each, on three cores of a busy machine, alternately:
+As a real sort, the first row waited for all branches. A cursor on `SELECT * FROM` a view of two tables of 500,000 rows read both before its first 200 rows (1,060 ms; 169 ms in 0.3.0). `rows UNION ALL totals LIMIT 10` scanned 13,336 pages for a total that it did not return, where PostgreSQL reads one.
+
+`OrderedUnionPlanner` therefore plans a sort or top-N whose first key is the branch's index as a `Concatenation` stage, which reads the branches in order, each sorted by its own keys. All branches still start at once. The cursor took 260 ms, and the `LIMIT` waited for 2 pages. A small union at one source stays one statement, and forced plans use either form. A union below a shared `WITH` query is still sorted.
+
+An ordered result used to imply a stage that had waited for every guard, so `Guards` now holds a concatenation too.
+
+## Cost of the sort
+
+`COPY` of two branches of 1,000,000 rows each, on three cores of a busy machine, alternately:
 
 | Query | Seconds |
 |---|---|

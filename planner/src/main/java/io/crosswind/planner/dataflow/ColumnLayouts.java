@@ -77,6 +77,8 @@ final class ColumnLayouts {
             withColumns(
                 feeds.getFirst(),
                 layout.stream().filter(feeds.getFirst().columns()::contains).toList()));
+      } else if (fragment.task() instanceof Task.Concatenation) {
+        feeds.replaceAll(feed -> withColumns(feed, layout));
       }
       return new BoundFragment(null, feeds);
     }

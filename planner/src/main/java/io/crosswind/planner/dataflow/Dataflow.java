@@ -393,6 +393,24 @@ public final class Dataflow {
         Dataset.Properties.NONE);
   }
 
+  /** Returns the UNION ALL of {@code inputs} in their order, as one stream at the coordinator. */
+  public Dataset concatenateBranches(SetOperation union, List<Dataset> inputs) {
+    long logicalKey = "concatenation".hashCode();
+    for (Dataset input : inputs) {
+      logicalKey = Fingerprints.mix(logicalKey, input.getLogicalKey());
+    }
+    return createDataset(
+        createFragment(
+            new Task.Concatenation(),
+            inputs.stream().map(input -> createFeed(input, Routing.ALL)).toList(),
+            placeAtCoordinator(),
+            OperatorEstimator.estimateOperator(
+                union, Lists.transform(inputs, Dataset::getEstimate)),
+            Fragment.UNLEARNED_SHAPE,
+            logicalKey),
+        new Dataset.Properties(true, List.of(), List.of()));
+  }
+
   /** Returns a placeholder for the rows of {@code dataset} as an operator's input. */
   public static Relation createPlaceholder(Dataset dataset) {
     return new Relation.Input(-1, dataset.columns());

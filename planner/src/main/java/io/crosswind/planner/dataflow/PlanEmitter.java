@@ -176,6 +176,7 @@ public final class PlanEmitter {
     switch (fragment.task()) {
       case Task.Summary summary -> operation = summary.operation();
       case Task.Selection selection -> operation = selection.operations().apply(layout);
+      case Task.Concatenation _ -> operation = new Operation.Concatenation();
       case Task.Evaluation task -> {
         Relation relation = requireNonNull(bound.relation());
         if (PlanValidator.IS_ENABLED) {

@@ -18,6 +18,7 @@ import java.util.List;
 final class Guards {
   private final Dataflow dataflow;
   private boolean hasGuard;
+  private boolean hasConcatenation;
 
   Guards(Dataflow dataflow) {
     this.dataflow = dataflow;
@@ -45,13 +46,18 @@ final class Guards {
     return addGuard(new Operation.Guard(guardId, Long.MAX_VALUE, 1), rows, witness);
   }
 
+  /** Records that a UNION ALL is ordered, although its first rows wait for no later branch. */
+  void recordConcatenation() {
+    hasConcatenation = true;
+  }
+
   /**
    * A branch of a UNION ALL could otherwise stream to the client before another one's guard fails.
    */
   Dataset holdResult(Relation root, Dataset result) {
     return !hasGuard
             || !Relations.contains(root, SetOperation.class::isInstance)
-            || result.getProperties().isOrdered()
+            || (result.getProperties().isOrdered() && !hasConcatenation)
         ? result
         : holdRows(result);
   }

@@ -116,6 +116,10 @@ public final class PlanBuilder {
   /** The dataset has the relation's columns in any order, and may have more. */
   Dataset planRelation(Relation relation, Demand demand) {
     PlanningCancellation.throwIfCancelled();
+    Dataset concatenated = new OrderedUnionPlanner(this).planOperator(relation);
+    if (concatenated != null) {
+      return concatenated;
+    }
     if (query.locator.isLocal(relation) && !isWorthDividing(relation, demand)) {
       return sourcePlanner.planStatement(relation, demand.filters());
     }

@@ -75,7 +75,7 @@ final class RangePartitioner {
     Dataset sorted = dataflow.evaluate(operator, List.of(read), placements, false);
     return dataflow.createDataset(
         dataflow.createFragment(
-            new Task.Selection(List.of(), _ -> new Operation.Concatenation()),
+            new Task.Concatenation(),
             List.of(dataflow.createFeed(sorted, Routing.ALL)),
             dataflow.placeAtCoordinator(),
             sorted.getEstimate(),

@@ -221,6 +221,6 @@ public sealed interface Operation {
   /** A sort key by its index among the columns of input 0. */
   record RangeKey(int column, boolean isDescending, boolean areNullsFirst) {}
 
-  /** The rows of input 0, in the order of its producers. */
+  /** The rows of the inputs, in the order of the inputs and of their producers. */
   record Concatenation() implements Operation {}
 }

@@ -210,8 +210,8 @@ public final class Engine implements AutoCloseable {
               rangeCount);
       case Operation.Concatenation _ ->
           sink ->
-              spools
-                  .getFirst()
+              spools.stream()
+                  .flatMap(List::stream)
                   .forEach(spool -> new SpoolScan(context, List.of(spool), true).produceRows(sink));
       default -> throw new IllegalArgumentException("not a Java stage: " + request.operation());
     };

@@ -140,6 +140,31 @@ class PlanChoiceTest {
   }
 
   @Test
+  void returnsTheFirstRowsOfAUnionWithoutWaitingForLaterBranches() {
+    for (String sql :
+        List.of(
+            "SELECT id FROM sales UNION ALL SELECT id FROM users",
+            "SELECT id FROM users UNION ALL SELECT id FROM users",
+            "SELECT id FROM sales UNION ALL SELECT count(*) FROM visits LIMIT 10",
+            "SELECT id FROM users UNION ALL SELECT count(*) FROM tariffs LIMIT 10")) {
+      Plan plan = createPlan(sql);
+      assertThat(plan.stages())
+          .as(sql)
+          .anyMatch(stage ->
+              stage.operation() instanceof Operation.Concatenation && stage.inputs().size() == 2)
+          .noneMatch(stage -> evaluates(stage, Relation.Sort.class));
+      assertThat(listStatements(plan)).as(sql).noneMatch(each -> each.sql().contains("ORDER BY"));
+    }
+  }
+
+  @Test
+  void runsASmallUnionAtOneSourceAsOneStatement() {
+    String sql = "SELECT id FROM users WHERE id = 1 UNION ALL SELECT id FROM users WHERE id = 2";
+    assertThat(createPlan(sql).stages()).hasSize(1);
+    assertThat(createPlan(sql + " LIMIT 1000").stages()).hasSize(1);
+  }
+
+  @Test
   void choosesNearReplicaUnlessItIsBusy() {
     String sql = "SELECT sum(amount) FROM bills";
     assertThat(listServers(createPlan(sql, 1, Set.of()))).containsExactly("replica");

@@ -27,6 +27,11 @@ SELECT 'orders', count(*) FROM orders UNION ALL SELECT 'people', count(*) FROM p
 SELECT 2 FROM union_sales UNION ALL SELECT 1 FROM items UNION ALL SELECT 3 FROM union_sales;
 VALUES (3), (1), (2) UNION ALL SELECT count(*) FROM other UNION ALL SELECT * FROM unnest(ARRAY[9, 7, 8]);
 
+-- A branch may be empty, or take its first rows from a batch that is too small.
+-- ordered
+-- many plans
+SELECT id FROM union_sales WHERE id < 0 UNION ALL SELECT 1 FROM items UNION ALL (SELECT s.id FROM union_sales s JOIN items i ON i.id = s.id - 500 ORDER BY s.id LIMIT 3) UNION ALL SELECT 0;
+
 -- A branch may read a sorted WITH query.
 -- ordered
 -- many plans
