@@ -47,4 +47,9 @@ public final class CatalogObjects {
   static String getIdPrefix(String id) {
     return id.substring(0, id.lastIndexOf('.'));
   }
+
+  /** An {@code idPrefix} consists of the source's name and the OID of the enum or relation. */
+  static String getSourceName(String idPrefix) {
+    return idPrefix.substring(0, idPrefix.lastIndexOf('.'));
+  }
 }

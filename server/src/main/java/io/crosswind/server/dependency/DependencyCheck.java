@@ -138,19 +138,28 @@ public final class DependencyCheck {
   }
 
   /**
-   * Returns whether {@code source} has the same labels as before, in the same order. A label cannot
-   * be dropped or moved, so each then has its saved name, even if the restore of a dump has
-   * assigned its ID to another.
+   * Returns whether the source's enum with {@code idPrefix} has the same labels as before, in the
+   * same order. A label cannot be dropped or moved, so each then has its saved name, even if the
+   * restore of a dump has assigned its ID to another.
    */
-  private boolean hasSavedLabels(String key, UserType type, String source) {
-    Set<String> labels = listSourceLabels(type.labelsById(), source);
+  private boolean hasSavedLabels(String key, UserType type, String idPrefix) {
+    Set<String> labels = listSourceLabels(type.labelsById(), idPrefix);
     return saved.typeBindings().stream()
         .filter(binding -> binding.key().equals(key) && binding.labels().equals(type.labels()))
-        .anyMatch(binding ->
-            labels.equals(
-                binding.sourceNames().containsKey(source)
-                    ? Set.copyOf(binding.labels())
-                    : listSourceLabels(binding.labelsById(), source)));
+        .anyMatch(binding -> labels.equals(listSavedLabels(binding, idPrefix)));
+  }
+
+  /**
+   * Returns the labels that the enum with {@code idPrefix} had, or an empty set if they are
+   * unknown. A binding has the IDs of its first source only. Another source is in {@code
+   * sourceNames} if it had all labels of the merged enum.
+   */
+  private static Set<String> listSavedLabels(TypeBinding binding, String idPrefix) {
+    Set<String> labels = listSourceLabels(binding.labelsById(), idPrefix);
+    return labels.isEmpty()
+            && binding.sourceNames().containsKey(CatalogObjects.getSourceName(idPrefix))
+        ? Set.copyOf(binding.labels())
+        : labels;
   }
 
   /** Returns whether ALTER statements, or a merge of enums, can explain each difference. */
@@ -202,9 +211,10 @@ public final class DependencyCheck {
     return namesById.keySet().stream().map(CatalogObjects::getIdPrefix).collect(Collectors.toSet());
   }
 
-  private static Set<String> listSourceLabels(Map<String, String> labelsById, String source) {
+  private static Set<String> listSourceLabels(Map<String, String> labelsById, String idPrefix) {
     return Set.copyOf(
-        Maps.filterKeys(labelsById, id -> CatalogObjects.getIdPrefix(id).equals(source)).values());
+        Maps.filterKeys(labelsById, id -> CatalogObjects.getIdPrefix(id).equals(idPrefix))
+            .values());
   }
 
   private QueryException createAttributeError(String key) {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -55,6 +56,24 @@ class RestoredEnumTest {
                 createCatalog(
                     mergedLabels,
                     Map.of("eu.16386", "new", "eu.16389", "sent", "eu.16388", "shipped"))))
+        .contains("was renamed");
+  }
+
+  @Test
+  void viewSurvivesARestoreOfTheSecondSource() {
+    assertThat(
+            describeView(
+                createSharedCatalog(Map.of(16386, "new", 16389, "packed", 16388, "sent")),
+                createSharedCatalog(Map.of(16386, "new", 16388, "packed", 16390, "sent"))))
+        .isEqualTo(AVAILABLE);
+  }
+
+  @Test
+  void viewFailsAfterANameIsReusedAtASecondSourceWithFewerLabels() {
+    assertThat(
+            describeView(
+                createSharedCatalog(Map.of(16386, "new", 16388, "sent")),
+                createSharedCatalog(Map.of(16386, "new", 16388, "packed", 16390, "sent"))))
         .contains("was renamed");
   }
 
@@ -100,7 +119,26 @@ class RestoredEnumTest {
     }
   }
 
+  /** The first source has all labels. As in an import, each ID has the enum's OID too. */
+  private static Catalog createSharedCatalog(Map<Integer, String> secondLabelsByOid) {
+    Map<String, String> labelsById =
+        new TreeMap<>(
+            Map.of("eu.16384.16386", "new", "eu.16384.16388", "packed", "eu.16384.16390", "sent"));
+    secondLabelsByOid.forEach((oid, label) -> labelsById.put("us.east.16384." + oid, label));
+    List<String> labels = List.of("new", "packed", "sent");
+    Map<String, String> sourceNames = new TreeMap<>(Map.of("eu", "public.status"));
+    if (secondLabelsByOid.size() == labels.size()) {
+      sourceNames.put("us.east", "public.status");
+    }
+    return createCatalog(labels, sourceNames, labelsById);
+  }
+
   private static Catalog createCatalog(List<String> labels, Map<String, String> labelsById) {
+    return createCatalog(labels, Map.of("eu", "public.status"), labelsById);
+  }
+
+  private static Catalog createCatalog(
+      List<String> labels, Map<String, String> sourceNames, Map<String, String> labelsById) {
     return LocalFixtures.createCatalog(
         List.of(
             new UserType(
@@ -108,7 +146,7 @@ class RestoredEnumTest {
                 labels.stream()
                     .map(SqlText::quoteLiteral)
                     .collect(joining(", ", "CREATE TYPE public.status AS ENUM (", ")")),
-                Map.of("eu", "public.status"),
+                sourceNames,
                 labels,
                 null,
                 false,
