@@ -15,3 +15,5 @@
 **Cost.** A `count(*)` for each such key, on 18.
 
 **Closed by a refusal.** Each wave of fixes copied more of `eval_const_expressions`, and left a rarer case. `ConstantFolding` (305 lines) is deleted. `GroupKeyClassifier` recognizes only the two certain classes: literals under immutable calls, and keys that keep a column for any values of their constants. Another key cannot be repeated in an expression (0A000), unless it is in every grouping set. Refusing all constant keys was tried, and caught `SELECT 0, k ... ROLLUP (1, 2) HAVING count(*) > 0`. The expected failures are `-- refused` scripts of `grouping.sql` now.
+
+**The refusal caught ordinary keys**, because their constant might have been NULL: `extract(year FROM current_date)`, `now() AT TIME ZONE 'UTC'`, `lower('DE')`, `LIKE ... ESCAPE`, and every literal of SQLAlchemy, which is a parameter. A call over the clock is never folded, and more routines count as not NULL. A parameter counts as not NULL too. For `CASE WHEN id > $1` with NULL, PostgreSQL 15 itself has two answers: its generic plan gives the total a NULL key, as here, and its custom plan does not. A key such as `current_date` or `'Q' || 1` may be repeated too: the first is never folded, and the second always.

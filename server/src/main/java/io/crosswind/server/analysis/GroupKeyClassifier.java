@@ -16,16 +16,23 @@ import org.jspecify.annotations.Nullable;
  */
 record GroupKeyClassifier(TreeTranslator translator) {
   /** The immutable routines whose result is NULL only for a NULL argument. */
-  private static final Pattern NON_NULL_ROUTINE = Pattern.compile("[-+*/%]|\\|\\||make_[a-z]+");
+  private static final Pattern NON_NULL_ROUTINE =
+      Pattern.compile(
+          "[-+*/%^]|\\|\\||make_[a-z]+|date_trunc|timezone|lower|upper|[blr]trim|round|like_escape|similar_to_escape");
 
   /** The values of CoercionForm for an explicit and an implicit cast. */
   private static final Set<String> CAST_FORMATS = Set.of("1", "2");
+
+  /** The types text, bigint, integer and numeric. */
+  private static final Set<Long> TEXT_AND_NUMBER_OIDS = Set.of(25L, 20L, 23L, 1700L);
 
   /** What is certain to remain of an expression, for any values of its constants. */
   private enum Kind {
     /** A column, or a volatile or set-returning call. */
     VARIABLE,
     VARIABLE_OR_NULL,
+    /** A call that reads the clock or the session, which the planner never evaluates. */
+    STABLE,
     /** Anything but the constant NULL. */
     NOT_NULL,
     UNKNOWN
@@ -36,8 +43,22 @@ record GroupKeyClassifier(TreeTranslator translator) {
     Routine routine = findRoutine(node);
     return (routine == null
             ? Set.of("CONST", "PARAM", "RELABELTYPE", "COLLATEEXPR").contains(node.tag())
-            : routine.volatility() == Volatility.IMMUTABLE)
+            : routine.volatility() == Volatility.IMMUTABLE
+                || isConcatenationOfLiterals(node, routine))
         && listOperands(node).stream().allMatch(this::isConstant);
+  }
+
+  /** PostgreSQL inlines the stable function of {@code 'Q' || 1}, and finds it immutable. */
+  private static boolean isConcatenationOfLiterals(TreeNode call, Routine routine) {
+    return routine.name().equals("||")
+        && listOperands(call).stream()
+            .allMatch(each ->
+                each.hasTag("CONST") && TEXT_AND_NUMBER_OIDS.contains(each.getOid("consttype")));
+  }
+
+  /** Returns whether {@code key} has no subquery, and reads the clock or the session. */
+  boolean isStable(TreeNode key) {
+    return !hasSubquery(key) && classifyNode(key, Kind.UNKNOWN) == Kind.STABLE;
   }
 
   /** Returns whether {@code key} has no subquery, and is computed for each row or always NULL. */
@@ -65,7 +86,10 @@ record GroupKeyClassifier(TreeTranslator translator) {
     return switch (node.tag()) {
       case "CONST" -> translator.findConstantValue(node) == null ? Kind.UNKNOWN : Kind.NOT_NULL;
       case "VAR" -> node.getInt("varlevelsup") == 0 ? Kind.VARIABLE : Kind.UNKNOWN;
-      case "SQLVALUEFUNCTION" -> Kind.NOT_NULL;
+      // It remains in a generic plan, which PostgreSQL may choose for any execution.
+      case "PARAM" -> Kind.NOT_NULL;
+      case "SQLVALUEFUNCTION" -> Kind.STABLE;
+      case "ARRAYEXPR" -> operands.contains(Kind.VARIABLE) ? Kind.VARIABLE : Kind.NOT_NULL;
       case "CASETESTEXPR" -> caseOperand;
       case "RELABELTYPE", "COLLATEEXPR", "NAMEDARGEXPR", "COERCEVIAIO" -> operands.getFirst();
       case "COALESCEEXPR" -> getVariableIf(operands.getFirst() == Kind.VARIABLE);
@@ -90,13 +114,18 @@ record GroupKeyClassifier(TreeTranslator translator) {
     if (isVariable) {
       return Kind.VARIABLE;
     }
+    if (!arguments.stream().allMatch(kind -> kind == Kind.STABLE || kind == Kind.NOT_NULL)) {
+      return Kind.UNKNOWN;
+    }
+    if (arguments.contains(Kind.STABLE)
+        || (arguments.isEmpty() && routine.volatility() == Volatility.STABLE)) {
+      return Kind.STABLE;
+    }
     boolean isNotNull =
         routine.volatility() == Volatility.STABLE
             || NON_NULL_ROUTINE.matcher(routine.name()).matches()
             || (call.hasField("funcformat") && CAST_FORMATS.contains(call.getString("funcformat")));
-    return isNotNull && arguments.stream().allMatch(Kind.NOT_NULL::equals)
-        ? Kind.NOT_NULL
-        : Kind.UNKNOWN;
+    return isNotNull ? Kind.NOT_NULL : Kind.UNKNOWN;
   }
 
   private static Kind getVariableIf(boolean isVariable) {

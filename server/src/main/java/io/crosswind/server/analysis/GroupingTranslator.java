@@ -120,6 +120,11 @@ final class GroupingTranslator {
     var classifier = new GroupKeyClassifier(translator);
     if (classifier.isComputedPerRow(expression)) {
       scope.keyMatcher.addKey(node, key.variable());
+    } else if (!readsOwnColumn && classifier.isStable(expression)) {
+      // From PostgreSQL 18 on, it is evaluated for each use, like a constant.
+      if (!isGroupReference(node)) {
+        scope.keyMatcher.addKey(node, key.variable());
+      }
     } else if (!classifier.isConstant(expression)) {
       scope.keyMatcher.addUnrepeatableKey(node);
     }

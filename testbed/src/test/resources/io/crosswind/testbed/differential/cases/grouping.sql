@@ -73,11 +73,19 @@ SELECT (SELECT 0), k, count(*) FROM people GROUP BY ROLLUP (1, 2);
 SELECT current_date - current_date, k, count(*) + (SELECT 0) FROM people GROUP BY current_date, (SELECT 0), ROLLUP (k);
 SELECT x.* FROM people p, LATERAL (SELECT p.k, branch, count(*) FROM orders GROUP BY 1, ROLLUP (2) HAVING p.k = 1) x;
 
+-- A report's date or label may be a key, and be repeated.
+SELECT current_date, k FROM people GROUP BY ROLLUP (1, 2) HAVING date '2020-01-01' + count(*)::int < current_date;
+SELECT current_date AS as_of, k, current_date - max(date '2020-01-01' + id) FROM people GROUP BY ROLLUP (1, 2);
+SELECT 'Q' || 1 AS quarter, branch, count(*) || ('Q' || 1) FROM orders GROUP BY ROLLUP (1, 2);
+SELECT format('SELECT %1$s AS key, coalesce((%1$s)::text, ''total''), count(*) FROM people GROUP BY ROLLUP (1, k)', key) FROM unnest(ARRAY[
+  $$current_date - 1$$,
+  $$date_trunc('month', now())::date$$,
+  $$to_char(current_date, 'YYYY')$$,
+  $$'FY' || extract(year FROM current_date)$$]) key \gexec
+
 -- A key that does not depend on its columns cannot be repeated.
 -- refused
-SELECT current_date, k FROM people GROUP BY ROLLUP (1, 2) HAVING date '2020-01-01' + count(*)::int < current_date;
 SELECT (SELECT 0), k, count(*) + (SELECT 0) FROM people GROUP BY ROLLUP (1, 2);
-SELECT 'Q' || 1 AS quarter, branch, count(*) || ('Q' || 1) FROM orders GROUP BY ROLLUP (1, 2);
 
 -- An outer column that is a key may also be a LIMIT or a frame offset.
 SELECT x.* FROM generate_series(1, 2) n, LATERAL (SELECT n, k FROM people GROUP BY 1, 2 ORDER BY 2 LIMIT n) x;
@@ -98,6 +106,8 @@ SELECT format('SELECT %1$s AS key, ARRAY[(%1$s)::text], count(*) FROM people GRO
   $$'all'::varchar(10)$$,
   $$0::numeric$$,
   $$60 * 60$$,
+  $$'Q' || 1$$,
+  $$1.5 || 'Q'$$,
   $$'a' || 'b'$$]) key \gexec
 
 -- Whether another key without a column is a constant depends on PostgreSQL's planner.
@@ -105,8 +115,6 @@ SELECT format('SELECT %1$s AS key, ARRAY[(%1$s)::text], count(*) FROM people GRO
 SELECT format('SELECT %1$s AS key, ARRAY[(%1$s)::text], count(*) FROM people GROUP BY ROLLUP (1)', key) FROM unnest(ARRAY[
   $$1::text$$,
   $$'1'::text::int$$,
-  $$'Q' || 1$$,
-  $$1.5 || 'Q'$$,
   $$quote_literal(true)$$,
   $$'{1}'::int[]::text[]$$,
   $$1::grouping_number$$,
@@ -130,6 +138,8 @@ SELECT format('SELECT %1$s AS key, ARRAY[(%1$s)::text], count(*) FROM people GRO
   $$id > 1 AND false$$,
   $$(id + NULL) IS NULL$$,
   $$(id + nullif(1, 1)) IS NULL$$,
+  $$(id + extract(month FROM date 'infinity')) IS NULL$$,
+  $$(current_date + NULL::int + id) IS NULL$$,
   $$coalesce(nullif(1, 1), id)$$,
   $$CASE WHEN 1 = 1 THEN id ELSE 1 END$$,
   $$CASE WHEN 1 + 1 = 2 THEN 1 ELSE id END$$,
@@ -149,6 +159,12 @@ SELECT format('SELECT %1$s AS key, coalesce((%1$s)::text, ''total''), count(*) F
   $$CASE WHEN current_date - id > current_date - interval '2 days' THEN 'recent' ELSE 'old' END$$,
   $$CASE WHEN date '2020-01-01' + id >= date_trunc('year', now()) THEN 'current' ELSE 'past' END$$,
   $$CASE WHEN date '2020-01-01' + id >= make_date(2020, 1, 3) THEN 'current' ELSE 'past' END$$,
+  $$CASE WHEN 2020 + id = extract(year FROM current_date) THEN 'current' ELSE 'past' END$$,
+  $$CASE WHEN current_date - id * 9 >= (now() AT TIME ZONE 'UTC')::date - 13 THEN 'recent' ELSE 'old' END$$,
+  $$CASE WHEN date '2020-01-30' + id >= date_trunc('month', timestamp '2020-02-05') THEN 'current' ELSE 'past' END$$,
+  $$CASE WHEN lower(name) = lower('X') OR id > 10 ^ 3 THEN 1 ELSE 0 END$$,
+  $$CASE WHEN name LIKE 'x!%' ESCAPE '!' OR name SIMILAR TO '(y|z)%' THEN 1 ELSE 0 END$$,
+  $$CASE WHEN ARRAY[name] && ARRAY['x', 'z'] THEN 1 ELSE 0 END$$,
   $$CASE k WHEN 1 THEN 'one' ELSE 'other' END$$,
   $$date_trunc('month', timestamp '2020-01-30' + id * interval '1 day')$$,
   $$extract(year FROM date '2020-12-30' + id)$$,
