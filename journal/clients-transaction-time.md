@@ -19,9 +19,10 @@ which timeouts, reports and retention still use. Snapshots are still taken for e
 - Give its calls the transaction's time. Then `at = now()` over a barrier view is false, even in a block of one statement.
 - Keep the source's time. Then two statements of a block disagree without an error.
 - Refuse it in every block. That fails each such query of psycopg and of JDBC with autocommit off.
-- *Chosen:* it keeps the source's time, and fails with 0A000 only if another statement of the transaction reads `now()` too, before or after.
-
-A query that only reads such a table, without a call of its own, is never refused. The source's policy sees the time of that query, like its snapshot.
+- Refuse it if another statement of the transaction reads `now()` too. This was built first. With autocommit off, `WHERE created < current_date` on a view
+  that calls `age(birth)` then failed the second time that it ran, and so did every later query with `now()`.
+- *Chosen:* a query keeps the source's time, like its snapshot, and is PostgreSQL's answer at that time. Its policies had that time under every option.
+  A write, which stores the time, fails with 0A000 if another statement of the transaction reads `now()` too, before or after.
 
 **Rejected.** Holding one private transaction for the session would give writes the right `now()` for free, but takes a connection for each idle block.
 

@@ -10,7 +10,7 @@ functions.
 **Fix.** A source's transaction time cannot be set. So a table counts as having its own clock if a policy or function reads the clock, or may:
 a function in C or with dynamic SQL that is not immutable, `query_to_xml` and the like, or a function that names a view with a clock call.
 If a query scans one such table once, at one source, its own `now()` becomes a column of that scan (`SourceClock`). Where that column cannot
-reach the call, or the table is read twice, the query fails with 0A000. 
+reach the call, or a table with copies is read twice, the query fails with 0A000.
 
 Two such tables at one source differed in 5 of 5 runs without rewrites. A query's statements on them now run in its `HeldTransaction`, like those on foreign tables.
 If none is free, one statement may still run alone, and a second fails transiently. Different sources keep their own clocks, like their snapshots.

@@ -90,13 +90,18 @@ public final class QueryBinder {
     for (TableName table : sourceClockTables) {
       if (clock.hasReadClock()
           || readsClockView
-          || Collections.frequency(sourceClockTables, table) > 1) {
+          || (Collections.frequency(sourceClockTables, table) > 1 && hasCopies(table))) {
         throw new QueryException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "%s reads its source's now() in a function, or in a view that has security_barrier or whose tables the source role cannot read, so the query would see two times; read it once, in a WITH query, and write the query's own time as a constant"
                 .formatted(table.name()));
       }
     }
+  }
+
+  /** The scans of one source share its clock, but those of a table with copies may read several. */
+  private boolean hasCopies(TableName name) {
+    return !requireNonNull(request.catalog().tables().get(name)).copies().isEmpty();
   }
 
   private void findSharedParameters() {

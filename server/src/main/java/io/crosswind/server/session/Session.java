@@ -490,7 +490,9 @@ public final class Session implements AutoCloseable {
             notices.accept(new Notice("NOTICE", SqlState.SUCCESSFUL_COMPLETION, message));
           }
         };
-    transaction.getClock().recordQuery(query);
+    transaction
+        .getClock()
+        .recordQuery(query, portal.getStatement() instanceof Statement.TableWrite);
     var cancellation = new CancellationToken();
     try (var _ = RowStream.forwardCancellation(request, cancellation)) {
       return dispatcher.startQuery(

@@ -16,9 +16,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The times of a session's transaction and statement. A statement whose {@code now()} cannot be set
- * has its own clock, and must be the only statement of its transaction that reads {@code now()}.
- * See journal/clients-transaction-time.md.
+ * The times of a session's transaction and statement. A write whose {@code now()} cannot be set has
+ * its own clock, and must be the only statement of its transaction that reads {@code now()}. See
+ * journal/clients-transaction-time.md.
  */
 final class TransactionClock {
   private Instant statementTime = readSystemTime();
@@ -79,8 +79,14 @@ final class TransactionClock {
     return new QueryClock(transactionTime, statementTime);
   }
 
-  /** Throws SQLSTATE 0A000 if {@code query} would see a second value of {@code now()}. */
-  void recordQuery(AnalyzedQuery query) {
+  /**
+   * Throws SQLSTATE 0A000 if {@code query} would see a second value of {@code now()}. A query of a
+   * table with its source's clock has that time throughout, which conflicts only if it is stored.
+   */
+  void recordQuery(AnalyzedQuery query, boolean isStored) {
+    if (!isStored && findSourceClockTable(query, query.catalog()).isPresent()) {
+      return;
+    }
     if (Relations.containsScalar(query.relation(), ClockBinder::isNowCall)) {
       findSourceClockTable(query, query.catalog())
           .ifPresentOrElse(

@@ -107,7 +107,9 @@ class SchemaImportTest {
         """);
     node.awaitTable("a.offers");
     assertThat(node.query("SELECT id FROM a.offers")).isEqualTo("1");
-    assertThat(node.query("SELECT id FROM a.offers EXCEPT SELECT id FROM a.offers"))
+    assertThat(node.query("SELECT count(*) FROM a.offers JOIN a.offers o USING (id)"))
+        .isEqualTo("1");
+    assertThat(node.query("SELECT now() FROM a.offers EXCEPT SELECT now() FROM a.offers"))
         .startsWith("0A000");
   }
 

@@ -78,7 +78,18 @@ class SourceClockTest {
   void viewThatMayCastAWordHasTheClockOfItsSource(String view) {
     assertThat(node.query("SELECT at = now() FROM a." + view)).isEqualTo("t");
     assertThat(node.query("SELECT x.at = y.at FROM a.%1$s x, a.%1$s y".formatted(view)))
-        .matches("0A000 .*two times.*");
+        .isEqualTo("t");
+  }
+
+  @Test
+  void twoScansOfOneTableSeeOneClock() throws SQLException {
+    String sql = "SELECT x.id - y.id FROM a.ticks x, a.ticks y";
+    try (Connection connection = node.connect("options=-c%20crosswind.disabled_rewrites%3Dall")) {
+      for (int seed = 0; seed < PLAN_COUNT; seed++) {
+        assertThat(TestCluster.queryRows(connection, sql)).containsExactly("0");
+        assertThat(node.query(sql, seed)).isEqualTo("0");
+      }
+    }
   }
 
   @ParameterizedTest

@@ -144,6 +144,7 @@ class SourceSemanticsTest {
             "a.xml_clock")) {
       expectRows(
           "WITH v AS (TABLE %s) SELECT count(*) FROM v JOIN v w USING (at)".formatted(view), "1");
+      expectRows("SELECT count(*) FROM %1$s v JOIN %1$s w USING (at)".formatted(view), "1");
       expectRows("SELECT at = now(), at::date = current_date FROM " + view, "t|t");
       expectRows(
           "SELECT max(at) = now() FROM %s, generate_series(1, 2) n WHERE at = now() AND random() < n GROUP BY at"
@@ -152,13 +153,25 @@ class SourceSemanticsTest {
       for (String sql :
           List.of(
               "SELECT max(at) = now() FROM %s",
-              "SELECT now() FROM generate_series(1, 2) LEFT JOIN %s ON at IS NULL",
-              "SELECT count(*) FROM %1$s v JOIN %1$s w USING (at)")) {
+              "SELECT now() FROM generate_series(1, 2) LEFT JOIN %s ON at IS NULL")) {
         assertions.assertThat(node.query(sql.formatted(view))).matches("0A000 .*two times.*");
       }
     }
     expectRows("SELECT at = own FROM a.called_clock", "t");
     expectRows("SELECT at < now() FROM a.no_clock", "t");
+  }
+
+  @Test
+  void tableWithCopiesAndTheirClocksIsReadOnlyOnce() throws IOException {
+    for (String source : List.of("a", "b")) {
+      server.executeScript(
+          source, "CREATE VIEW copied_clock WITH (security_barrier) AS SELECT now() AS at");
+    }
+    node.configure(
+        "copied_clock", "tables: [{name: copied_clock, copies: [{source: a}, {source: b}]}]\n");
+    expectRows("SELECT count(at) FROM copied_clock", "1");
+    assertThat(node.query("SELECT count(*) FROM copied_clock v JOIN copied_clock w USING (at)"))
+        .matches("0A000 .*two times.*");
   }
 
   @Test

@@ -228,13 +228,25 @@ class TransactionTimeTest {
   }
 
   @Test
-  void statementWithItsOwnClockIsTheOnlyOneThatReadsNow() throws SQLException {
+  void queryBesideASourceClockMayBeRepeatedInABlock() throws SQLException {
+    try (Connection connection = Target.NODE.beginTransaction()) {
+      String sql = "SELECT at = now(), at::date = current_date FROM a.hidden_times";
+      assertThat(queryValue(connection, sql)).isEqualTo("t|t");
+      String now = queryValue(connection, "SELECT now()");
+      assertThat(queryValue(connection, sql)).isEqualTo("t|t");
+      assertThat(queryValue(connection, "SELECT started_at FROM a.times")).isEqualTo(now);
+    }
+  }
+
+  @Test
+  void writeWithItsOwnClockIsTheOnlyStatementThatReadsNow() throws SQLException {
     try (Connection connection = Target.NODE.beginTransaction()) {
       executeSql(connection, "CREATE TEMP TABLE log AS SELECT timestamptz '2020-01-01' AS at");
       connection.commit();
       for (String sql :
           List.of(
-              "SELECT at = now() FROM a.hidden_times",
+              "INSERT INTO log SELECT now() FROM a.hidden_times",
+              "CREATE TEMP TABLE copied AS SELECT now() FROM a.hidden_times",
               "INSERT INTO log VALUES ('now'::text::timestamptz)",
               "ALTER TABLE log ADD added_at timestamptz DEFAULT now()")) {
         for (List<String> order :

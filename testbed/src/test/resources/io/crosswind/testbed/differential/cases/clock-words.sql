@@ -45,6 +45,10 @@ CREATE TABLE word_tasks AS
 CREATE VIEW past_word_tasks WITH (security_barrier) AS SELECT * FROM word_tasks WHERE day::date < now();
 CREATE VIEW condition_word AS SELECT id, now() AS at, (CASE WHEN mode = 'ship now' THEN day END)::date AS day FROM word_tasks;
 CREATE VIEW key_word AS SELECT id, now() AS at, (payload->>'today')::date AS day FROM word_tasks;
+CREATE VIEW clockless_words WITH (security_barrier) AS
+  SELECT id, (CASE WHEN mode = 'ship now' THEN day END)::date AS day, (payload->>'today')::date AS key_day, nullif(day, 'now')::date AS nullable_day FROM word_tasks;
+CREATE VIEW nested_words AS
+  SELECT ('tomorrow ' || id || ':00')::timestamp AS due_at, coalesce(CASE id WHEN 2 THEN day ELSE 'now' END, day)::time AS at FROM word_tasks;
 CREATE VIEW grouped_word AS
   SELECT now() AS at, coalesce("it's (null", 'now')::timestamptz AS word_at FROM word_tasks GROUP BY coalesce("it's (null", 'now');
 CREATE VIEW subquery_word AS SELECT word::timestamptz AS at FROM (SELECT 'now' AS word) w;
@@ -81,6 +85,10 @@ SELECT max(period), max(day) FROM unrelated_word;
 SELECT count(DISTINCT at) FROM (SELECT at, random() FROM condition_word UNION ALL SELECT at, random() FROM key_word) s;
 SELECT x.at = y.at, x.day, y.day FROM condition_word x, other o, key_word y WHERE o.id = x.id AND o.id = y.id;
 SELECT x.at = y.at, y.at = z.at FROM default_word x, case_word y, range_word z, other;
+SELECT max(a.period), max(b.day) FROM unrelated_word a, unrelated_word b;
+SELECT count(*) FROM clockless_words x JOIN clockless_words y USING (id);
+SELECT x.at = y.word_at FROM grouped_word x, grouped_word y, other;
+SELECT due_at - current_date, at = localtime FROM nested_words;
 
 -- A word reaches its cast through an ordered-set aggregate.
 SELECT (mode() WITHIN GROUP (ORDER BY word))::timestamptz = now() FROM (SELECT 'now'::text AS word FROM word_tasks) w;
