@@ -15,6 +15,7 @@ import io.crosswind.server.config.ConfigFile;
 import io.crosswind.server.config.NodeCertificate;
 import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.local.LocalOptions;
 import io.crosswind.server.security.Grant;
 import io.crosswind.server.security.UsersFile;
 import io.crosswind.server.session.SchemaChecker;
@@ -48,7 +49,7 @@ final class ClusterChecker {
     // Under root, PostgreSQL runs as another user.
     directory.toFile().setExecutable(true, false);
     var options =
-        new LocalDatabase.Options(
+        new LocalOptions(
             directory.resolve("postgres"),
             config.postgres().binDirectory(),
             1,

@@ -32,7 +32,6 @@ import io.crosswind.server.query.NamedRelation;
 import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.RestoredCatalog;
 import io.crosswind.server.query.ViewDefinition;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -74,7 +73,7 @@ public final class LocalDatabase implements AutoCloseable {
           "a catalog query is limited to %d ms while its transaction has uncommitted views"
               .formatted(MAX_VIEW_LOCK_TIME.toMillis()));
 
-  private final Options options;
+  private final LocalOptions options;
   private final ByteBudget tableBudget;
   private final PeriodicTask installationRetry;
 
@@ -93,21 +92,6 @@ public final class LocalDatabase implements AutoCloseable {
   private volatile @Nullable Instance instance;
   private volatile boolean isUnresponsive;
   private boolean isClosed;
-
-  /**
-   * Where and within which limits the server runs.
-   *
-   * @param binaryDirectory holds {@code initdb} and {@code postgres}; null to search the machine
-   * @param slotCount how many stages run at once
-   * @param maxTempBytes limits all stages' input tables together, and each stage's temporary files
-   * @param timeZone the time zone of the constants in views
-   */
-  public record Options(
-      Path directory,
-      @Nullable Path binaryDirectory,
-      int slotCount,
-      long maxTempBytes,
-      String timeZone) {}
 
   /** One server process, and everything that depends on its OIDs. */
   private static final class Instance {
@@ -177,7 +161,7 @@ public final class LocalDatabase implements AutoCloseable {
     }
   }
 
-  private LocalDatabase(Options options) {
+  private LocalDatabase(LocalOptions options) {
     this.options = options;
     tableBudget = new ByteBudget(options.maxTempBytes());
     installationRetry =
@@ -185,7 +169,7 @@ public final class LocalDatabase implements AutoCloseable {
   }
 
   /** Returns a database whose process starts at the first {@link #installCatalog}. */
-  public static LocalDatabase start(Options options) {
+  public static LocalDatabase start(LocalOptions options) {
     return new LocalDatabase(options);
   }
 

@@ -66,7 +66,7 @@ final class LocalServer implements AutoCloseable {
   final ConnectionPool readerPool;
   private final ConnectionPool probePool;
 
-  LocalServer(LocalDatabase.Options options, DatabaseLocale locale) {
+  LocalServer(LocalOptions options, DatabaseLocale locale) {
     this.locale = locale;
     process =
         PostgresProcess.start(
@@ -222,7 +222,7 @@ final class LocalServer implements AutoCloseable {
     process.close();
   }
 
-  private static Map<String, String> createServerSettings(LocalDatabase.Options options) {
+  private static Map<String, String> createServerSettings(LocalOptions options) {
     // Cancelled backends take a moment to exit while their replacements connect.
     int connectionCount =
         2 * (options.slotCount() + ANALYSIS_SLOT_COUNT + LOOKUP_SLOT_COUNT + READER_SLOT_COUNT);

@@ -24,6 +24,7 @@ import io.crosswind.server.execution.worker.LocalSlots;
 import io.crosswind.server.execution.worker.Worker;
 import io.crosswind.server.execution.worker.WorkerServices;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.local.LocalOptions;
 import io.crosswind.server.local.ServerWatchdog;
 import io.crosswind.server.results.ReplicatedResultStore;
 import io.crosswind.server.source.SourceGateway;
@@ -84,7 +85,7 @@ public final class Node implements AutoCloseable {
     var metrics = ClientInterfaces.createMetrics();
     localDatabase =
         LocalDatabase.start(
-            new LocalDatabase.Options(
+            new LocalOptions(
                 dataDirectory.resolve("postgres"),
                 initialConfig.postgres().binDirectory(),
                 localSlots.getConnectionCount(),

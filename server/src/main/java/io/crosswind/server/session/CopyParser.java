@@ -9,12 +9,14 @@ import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.session.CopyOptions.Format;
 import java.nio.charset.StandardCharsets;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -87,20 +89,20 @@ final class CopyParser {
   /**
    * Returns the query of {@code copy}, given the analysis of {@code copy.query()}. COPY of a table
    * omits its inheritance children and, without a column list, its generated columns.
+   *
+   * @param getGeneratedColumns maps the name of a temporary table to its generated columns
    */
   static SqlFragment resolveQuery(
-      Statement.Copy copy, AnalyzedQuery query, TemporaryTables temporaryTables) {
+      Statement.Copy copy,
+      AnalyzedQuery query,
+      Function<String, ? extends Collection<String>> getGeneratedColumns) {
     if (copy.table() == null) {
       return copy.query();
     }
     Set<String> generatedNames = new HashSet<>();
     query
         .temporaryTables()
-        .forEach(table ->
-            generatedNames.addAll(
-                Objects.requireNonNull(temporaryTables.tablesByName().get(table.name()))
-                    .schema()
-                    .generatedColumns()));
+        .forEach(table -> generatedNames.addAll(getGeneratedColumns.apply(table.name())));
     query.relations().stream()
         .flatMap(relation -> Stream.ofNullable(query.catalog().tables().get(relation.name())))
         .flatMap(table -> table.columns().stream())
@@ -192,7 +194,7 @@ final class CopyParser {
             "COPY option \"%s\" is not available with format %s".formatted(name, formatName));
       }
     }
-    ParameterRules.normalizeEncoding(options.getOrDefault("encoding", "UTF8"));
+    ParameterValues.normalizeEncoding(options.getOrDefault("encoding", "UTF8"));
     boolean isCsv = format == Format.CSV;
     byte delimiter = getCharacter("delimiter", isCsv ? ',' : '\t');
     byte quote = getCharacter("quote", '"');

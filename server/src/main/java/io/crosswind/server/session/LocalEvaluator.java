@@ -49,6 +49,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Has the private PostgreSQL evaluate what needs no source: queries, parameters and formats. */
 public final class LocalEvaluator {
+  static final QueryError CANCELLED_BY_USER =
+      QueryError.ofCancellation("canceling statement due to user request");
+  static final int FIRST_USER_OID = 16_384;
+
   private static final long MAX_RESULT_BYTE_COUNT = 1L << 30;
   private static final long MAX_CATALOG_BYTE_COUNT = 8L << 20;
   private static final long CATALOG_TIMEOUT_MILLIS = 30_000;
@@ -140,7 +144,7 @@ public final class LocalEvaluator {
         cancellation,
         () -> {
           if (!spool.isFinished()) {
-            cancellation.cancel(Session.CANCELLED_BY_USER);
+            cancellation.cancel(CANCELLED_BY_USER);
           }
           spool.close();
         });
@@ -295,7 +299,7 @@ public final class LocalEvaluator {
     ExactText exactText = ExactText.createLocal(catalog);
     boolean needsName =
         LOSSY_TYPE_OIDS.contains(oid)
-            || (Integer.compareUnsigned(oid, Session.FIRST_USER_OID) >= 0
+            || (Integer.compareUnsigned(oid, FIRST_USER_OID) >= 0
                 && catalog.userTypes().stream()
                     .anyMatch(type -> exactText.hasLossyOutput(ValueType.of(type.name()))));
     return needsName

@@ -41,7 +41,7 @@ final class ParameterRules {
           SessionParameters.DEFAULT_READ_ONLY,
           SessionParameters.SKIP_UNREACHABLE,
           SessionParameters.FORCE_SWITCHES ->
-          parseBoolean(name, value) ? "on" : "off";
+          ParameterValues.parseBoolean(name, value) ? "on" : "off";
       case SessionParameters.DISABLED_REWRITES -> value;
       case SessionParameters.ASSUMED_CONDITIONS -> {
         var _ = AssumedConditionsParser.parseConditions(value);
@@ -49,13 +49,13 @@ final class ParameterRules {
       }
       case SessionParameters.RANDOM_PLAN_SEED -> {
         if (Longs.tryParse(value) == null) {
-          throw createValueError(name, "an integer", value);
+          throw ParameterValues.createValueError(name, "an integer", value);
         }
         yield value;
       }
-      case "client_encoding" -> normalizeEncoding(value);
+      case "client_encoding" -> ParameterValues.normalizeEncoding(value);
       case "transaction_isolation", "default_transaction_isolation" -> {
-        validateIsolationLevel(Ascii.toLowerCase(value));
+        ParameterValues.validateIsolationLevel(Ascii.toLowerCase(value));
         yield "read committed";
       }
 
@@ -66,7 +66,7 @@ final class ParameterRules {
         String fixedValue = evaluator.readParameter(name, current);
         boolean isUnchanged =
             fixedValue.matches("on|off")
-                ? parseBoolean(name, value) == fixedValue.equals("on")
+                ? ParameterValues.parseBoolean(name, value) == fixedValue.equals("on")
                 : Ascii.equalsIgnoreCase(value, fixedValue);
         if (!isUnchanged) {
           throw new QueryException(
@@ -76,43 +76,5 @@ final class ParameterRules {
         yield fixedValue;
       }
     };
-  }
-
-  static boolean parseBoolean(String name, String value) {
-    return switch (Ascii.toLowerCase(value)) {
-      case "on", "true", "t", "yes", "y", "1" -> true;
-      case "off", "false", "f", "no", "n", "0" -> false;
-      default -> throw createValueError(name, "a Boolean value", value);
-    };
-  }
-
-  /** Accepts the encodings that need no conversion from UTF-8. */
-  static String normalizeEncoding(String encoding) {
-    return switch (Ascii.toLowerCase(encoding).replaceAll("[^a-z0-9]", "")) {
-      case "utf8", "unicode" -> "UTF8";
-      case "sqlascii" -> "SQL_ASCII";
-      default ->
-          throw new QueryException(
-              SqlState.FEATURE_NOT_SUPPORTED,
-              "encoding \"%s\" is not supported; set client_encoding (PGCLIENTENCODING) to UTF8"
-                  .formatted(encoding));
-    };
-  }
-
-  /** Accepts the levels that one snapshot per query provides. */
-  static void validateIsolationLevel(String level) {
-    if (!level.equals("read committed") && !level.equals("read uncommitted")) {
-      throw new QueryException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          ("isolation level \"%s\" is not supported: each query takes its own snapshot of each"
-                  + " source, which is \"read committed\"")
-              .formatted(level));
-    }
-  }
-
-  private static QueryException createValueError(String name, String expectedType, String value) {
-    return new QueryException(
-        SqlState.INVALID_PARAMETER_VALUE,
-        "parameter \"%s\" requires %s, got \"%s\"".formatted(name, expectedType, value));
   }
 }

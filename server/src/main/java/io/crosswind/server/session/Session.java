@@ -31,11 +31,7 @@ public final class Session implements AutoCloseable {
   public static final QueryError RESULT_TYPE_CHANGED =
       QueryError.of(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
 
-  static final QueryError CANCELLED_BY_USER =
-      QueryError.ofCancellation("canceling statement due to user request");
-
   static final int TEXT_OID = 25;
-  static final int FIRST_USER_OID = 16_384;
   private static final String SQL_STATE_WARNING = "01000";
 
   private final QueryDispatcher dispatcher;
@@ -117,7 +113,7 @@ public final class Session implements AutoCloseable {
 
   /** Cancels the current request, if there is one. Thread-safe. */
   public void cancelRequest() {
-    request.cancel(CANCELLED_BY_USER);
+    request.cancel(LocalEvaluator.CANCELLED_BY_USER);
   }
 
   /** Commits an implicit transaction, which can fail if it has changed saved views. */
@@ -204,7 +200,8 @@ public final class Session implements AutoCloseable {
     }
     AnalyzedQuery query = analysis.apply(queryText);
     if (statement instanceof Statement.Copy copy) {
-      SqlFragment text = CopyParser.resolveQuery(copy, query, transaction.getTables());
+      SqlFragment text =
+          CopyParser.resolveQuery(copy, query, transaction.getTables()::getGeneratedColumns);
       query = text.equals(copy.query()) ? query : analysis.apply(text);
     }
     return new PreparedStatement(
@@ -283,7 +280,8 @@ public final class Session implements AutoCloseable {
         IntStream.range(0, columns.size())
             .filter(portal::isBinary)
             .mapToObj(columns::get)
-            .allMatch(column -> Integer.toUnsignedLong(column.typeOid()) < FIRST_USER_OID);
+            .allMatch(
+                column -> Integer.toUnsignedLong(column.typeOid()) < LocalEvaluator.FIRST_USER_OID);
     portal.byteaColumns =
         prepared.statement() instanceof Statement.Fetch fetch
                 && !fetch.isMove()
@@ -401,7 +399,7 @@ public final class Session implements AutoCloseable {
     List<Integer> typeOids = new ArrayList<>(prepared.parameterTypeOids());
     for (int index = 0; index < typeOids.size() && prepared.query() != null; index++) {
       ValueType type = prepared.getQuery().parameterTypes().get(index);
-      if (Integer.compareUnsigned(typeOids.get(index), FIRST_USER_OID) >= 0) {
+      if (Integer.compareUnsigned(typeOids.get(index), LocalEvaluator.FIRST_USER_OID) >= 0) {
         typeOids.set(
             index, dispatcher.getEvaluator().findTypeOid(type, getParameters().toSettings()));
       }

@@ -75,7 +75,7 @@ final class SessionFunctions {
             new Statement.SetParameter(
                 Ascii.toLowerCase(name),
                 values.get(1),
-                ParameterRules.parseBoolean("is_local", isLocal),
+                ParameterValues.parseBoolean("is_local", isLocal),
                 "SET"));
       }
       row.add(reader.apply(Ascii.toLowerCase(name)));

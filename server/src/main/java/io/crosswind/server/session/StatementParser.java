@@ -363,7 +363,7 @@ public final class StatementParser {
     String readOnly = null;
     while (!tokens.isAtEnd()) {
       if (tokens.acceptTokens("isolation", "level")) {
-        ParameterRules.validateIsolationLevel(
+        ParameterValues.validateIsolationLevel(
             tokens.acceptTokens("serializable")
                 ? "serializable"
                 : tokens.readIdentifier() + " " + tokens.readIdentifier());

@@ -5,6 +5,7 @@ import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.query.QueryContext;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,10 @@ record TemporaryTables(Map<String, TemporaryTable> tablesByName) {
                 formatDefinition(table, placeholderFormatter.apply(table.getSqlName())),
                 "GRANT ALL ON %s TO PUBLIC".formatted(table.getSqlName())))
         .toList();
+  }
+
+  Collection<String> getGeneratedColumns(String tableName) {
+    return Objects.requireNonNull(tablesByName.get(tableName)).schema().generatedColumns();
   }
 
   private static String formatDefinition(TemporaryTable table, String placeholderSql) {

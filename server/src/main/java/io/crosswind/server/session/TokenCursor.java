@@ -93,7 +93,7 @@ final class TokenCursor {
 
   /** Reads the optional value of a Boolean option in a parenthesized option list. */
   boolean readBooleanOption() {
-    return isAt(",") || isAt(")") || ParameterRules.parseBoolean("option", readValue());
+    return isAt(",") || isAt(")") || ParameterValues.parseBoolean("option", readValue());
   }
 
   /** Reads identifiers that are separated by {@code separator}. */

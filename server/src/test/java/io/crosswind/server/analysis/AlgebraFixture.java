@@ -20,6 +20,7 @@ import io.crosswind.planner.schema.UserType;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.local.LocalOptions;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
@@ -93,8 +94,7 @@ final class AlgebraFixture implements AutoCloseable {
     catalog = createCatalog(tables, types);
     plannedCatalog = createCatalog(readTables(true), types);
     database =
-        LocalDatabase.start(
-            new LocalDatabase.Options(directory.resolve("local"), null, 2, 1L << 30, "UTC"));
+        LocalDatabase.start(new LocalOptions(directory.resolve("local"), null, 2, 1L << 30, "UTC"));
     database.installCatalog(
         createCatalog(tables, types.stream().filter(type -> !type.definition().isEmpty()).toList()),
         Map.of());

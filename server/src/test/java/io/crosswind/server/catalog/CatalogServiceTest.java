@@ -35,6 +35,7 @@ import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.exchange.TcpExchange;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.local.LocalOptions;
 import io.crosswind.server.postgres.TestPostgres;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.RestoredCatalog;
@@ -235,7 +236,7 @@ class CatalogServiceTest {
         .doesNotHaveDuplicates();
     try (LocalDatabase database =
         LocalDatabase.start(
-            new LocalDatabase.Options(directory.resolve("local"), null, 1, 1 << 20, "UTC"))) {
+            new LocalOptions(directory.resolve("local"), null, 1, 1 << 20, "UTC"))) {
       database.installCatalog(catalog, Map.of());
       for (LogicalTable table : catalog.tables().values()) {
         var query =
@@ -272,7 +273,7 @@ class CatalogServiceTest {
     Catalog catalog = startNodes(createConfig("b", TABLES)).getCatalog();
     try (LocalDatabase database =
         LocalDatabase.start(
-            new LocalDatabase.Options(directory.resolve("local"), null, 1, 1 << 20, "UTC"))) {
+            new LocalOptions(directory.resolve("local"), null, 1, 1 << 20, "UTC"))) {
       database.installCatalog(catalog, Map.of());
       database.setGrants(user -> _ -> user.equals("ana"));
       SessionSettings settings = SessionSettings.createDefault("UTC");

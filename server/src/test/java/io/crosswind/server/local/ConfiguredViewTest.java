@@ -193,8 +193,7 @@ class ConfiguredViewTest {
             ? Path.of(System.getProperty("crosswind.home"), ".tools/postgresql-18/bin")
             : null;
     try (var database =
-        LocalDatabase.start(
-            new LocalDatabase.Options(directory, binaryDirectory, 2, 1L << 30, "UTC"))) {
+        LocalDatabase.start(new LocalOptions(directory, binaryDirectory, 2, 1L << 30, "UTC"))) {
       String refusal = ".* is unavailable: .*; a configured view must .*";
       checkViews(database, CATALOG, STABLE_QUERIES, AVAILABLE);
       checkViews(database, CATALOG, REBOUND_QUERIES, AVAILABLE);

@@ -35,7 +35,7 @@ final class LocalFixtures {
   private LocalFixtures() {}
 
   static LocalDatabase startDatabase(Path directory) {
-    return LocalDatabase.start(new LocalDatabase.Options(directory, null, 2, 1L << 30, "UTC"));
+    return LocalDatabase.start(new LocalOptions(directory, null, 2, 1L << 30, "UTC"));
   }
 
   /** Each column is "name type"; the first one is the primary key. */

@@ -15,6 +15,7 @@ import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.exchange.TcpExchange;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.local.LocalOptions;
 import io.crosswind.server.query.QueryService;
 import io.crosswind.server.source.FakeMembership;
 import io.crosswind.server.telemetry.ClusterStatus;
@@ -56,7 +57,7 @@ class RefusalTest {
             });
     try (var database =
             LocalDatabase.start(
-                new LocalDatabase.Options(directory.resolve("postgres"), null, 1, 1 << 20, "UTC"));
+                new LocalOptions(directory.resolve("postgres"), null, 1, 1 << 20, "UTC"));
         var exchange = new TcpExchange(config, node.id());
         var clients =
             new ClientInterfaces(

@@ -9,6 +9,7 @@ import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.local.LocalOptions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -33,7 +34,7 @@ class FetchedRowsTest {
 
   @BeforeAll
   static void startDatabase(@TempDir Path directory) {
-    database = LocalDatabase.start(new LocalDatabase.Options(directory, null, 2, 1L << 30, "UTC"));
+    database = LocalDatabase.start(new LocalOptions(directory, null, 2, 1L << 30, "UTC"));
     database.installCatalog(CATALOG, Map.of());
   }
 

@@ -12,6 +12,7 @@ import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.local.LocalOptions;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,7 @@ class PlanChoiceTest {
 
   @BeforeAll
   static void startDatabase(@TempDir Path directory) {
-    database = LocalDatabase.start(new LocalDatabase.Options(directory, null, 2, 1L << 30, "UTC"));
+    database = LocalDatabase.start(new LocalOptions(directory, null, 2, 1L << 30, "UTC"));
     database.installCatalog(CATALOG, Map.of());
   }
 

@@ -18,6 +18,7 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.search.PlanSpace;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.local.LocalOptions;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -46,7 +47,7 @@ class PlanSwitchTest {
 
   @BeforeAll
   static void startDatabase(@TempDir Path directory) {
-    database = LocalDatabase.start(new LocalDatabase.Options(directory, null, 2, 1L << 30, "UTC"));
+    database = LocalDatabase.start(new LocalOptions(directory, null, 2, 1L << 30, "UTC"));
     database.installCatalog(CATALOG, Map.of());
   }
 

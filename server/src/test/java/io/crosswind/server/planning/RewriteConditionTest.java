@@ -10,6 +10,7 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.local.LocalOptions;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,7 @@ class RewriteConditionTest {
 
   @BeforeAll
   static void startDatabase(@TempDir Path directory) {
-    database = LocalDatabase.start(new LocalDatabase.Options(directory, null, 2, 1L << 30, "UTC"));
+    database = LocalDatabase.start(new LocalOptions(directory, null, 2, 1L << 30, "UTC"));
     database.installCatalog(CATALOG, Map.of());
   }
 

@@ -11,6 +11,7 @@ import io.crosswind.server.cluster.ViewStore;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.local.LocalOptions;
 import io.crosswind.server.query.QueryService;
 import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.telemetry.ClusterStatus;
@@ -36,7 +37,7 @@ class AnalysisTimeoutTest {
   void startDatabase(@TempDir Path directory) {
     database =
         LocalDatabase.start(
-            new LocalDatabase.Options(directory.resolve("postgres"), null, 1, 1 << 20, "UTC"));
+            new LocalOptions(directory.resolve("postgres"), null, 1, 1 << 20, "UTC"));
   }
 
   @AfterEach

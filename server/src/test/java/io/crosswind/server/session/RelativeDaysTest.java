@@ -9,6 +9,7 @@ import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.local.LocalOptions;
 import io.crosswind.server.local.LocalSettings;
 import io.crosswind.server.postgres.Command;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ class RelativeDaysTest {
   static void startDatabase(@TempDir Path directory) {
     database =
         LocalDatabase.start(
-            new LocalDatabase.Options(directory.resolve("postgres"), null, 1, 1 << 20, "UTC"));
+            new LocalOptions(directory.resolve("postgres"), null, 1, 1 << 20, "UTC"));
     database.installCatalog(
         new Catalog(
             1,

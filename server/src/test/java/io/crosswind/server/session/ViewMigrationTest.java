@@ -20,6 +20,7 @@ import io.crosswind.server.cluster.ViewTransaction;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.local.LocalOptions;
 import io.crosswind.server.query.TypeBinding;
 import io.crosswind.server.query.ViewDefinition;
 import io.crosswind.server.security.AccessControl;
@@ -101,7 +102,7 @@ class ViewMigrationTest {
             TABLE, List.of(new Column("id", Types.BIGINT, false)), List.of(), null, List.of());
     try (var database =
         LocalDatabase.start(
-            new LocalDatabase.Options(directory.resolve("postgres"), null, 1, 1 << 20, "UTC"))) {
+            new LocalOptions(directory.resolve("postgres"), null, 1, 1 << 20, "UTC"))) {
       var views =
           new ViewCatalog(
               () -> config,
@@ -145,7 +146,7 @@ class ViewMigrationTest {
     var settings = new SessionSettings("UTC", "ISO, MDY", "postgres", 1, "hex", "public");
     try (var database =
         LocalDatabase.start(
-            new LocalDatabase.Options(directory.resolve("postgres"), null, 1, 1 << 20, "UTC"))) {
+            new LocalOptions(directory.resolve("postgres"), null, 1, 1 << 20, "UTC"))) {
       database.installCatalog(
           new Catalog(
               1,

@@ -21,6 +21,7 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.local.LocalOptions;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.TestPostgres;
 import io.crosswind.server.query.ViewDefinition;
@@ -63,7 +64,7 @@ class ConcurrentSchemaChangeTest {
 
   @BeforeAll
   static void startSchemaChange(@TempDir Path directory) {
-    database = LocalDatabase.start(new LocalDatabase.Options(directory, null, 2, 1L << 30, "UTC"));
+    database = LocalDatabase.start(new LocalOptions(directory, null, 2, 1L << 30, "UTC"));
     var unchanged = new ViewDefinition("unchanged", "TABLE crm.unchanged");
     var dependent = new ViewDefinition("dependent", "SELECT a, b FROM crm.changed");
     database.installCatalog(
