@@ -1,6 +1,6 @@
 package io.crosswind.server.admission;
 
-import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.concurrent.PeriodicTask;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.Exchange;

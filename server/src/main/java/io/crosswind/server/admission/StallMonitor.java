@@ -2,7 +2,7 @@ package io.crosswind.server.admission;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.concurrent.PeriodicTask;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.Exchange;

@@ -13,7 +13,7 @@
  * <p>Thread safety: {@link io.crosswind.server.catalog.CatalogService} may be called from any
  * thread; its listeners run one at a time.
  *
- * <p>Dependencies: {@code cluster}, {@code concurrent}, {@code config}, {@code exchange}, {@code
- * lexer}, {@code source} and the planner.
+ * <p>Dependencies: {@code cluster.membership}, {@code concurrent}, {@code config}, {@code
+ * exchange}, {@code lexer}, {@code query}, {@code scheduling}, {@code source} and the planner.
  */
 package io.crosswind.server.catalog;

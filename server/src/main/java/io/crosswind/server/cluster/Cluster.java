@@ -3,7 +3,27 @@ package io.crosswind.server.cluster;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.cluster.election.GossipElectionPolicy;
+import io.crosswind.server.cluster.election.VoterSupervisor;
+import io.crosswind.server.cluster.gateway.GatewayAssigner;
+import io.crosswind.server.cluster.membership.GatewayActivity;
+import io.crosswind.server.cluster.membership.GossipMembership;
+import io.crosswind.server.cluster.membership.Membership;
+import io.crosswind.server.cluster.membership.RegionProber;
+import io.crosswind.server.cluster.membership.ServerChecker;
+import io.crosswind.server.cluster.querylog.ClusterState;
+import io.crosswind.server.cluster.querylog.DeliveryMigration;
+import io.crosswind.server.cluster.querylog.LeaderPlacement;
+import io.crosswind.server.cluster.querylog.LeaderTasks;
+import io.crosswind.server.cluster.querylog.LogService;
+import io.crosswind.server.cluster.querylog.LogUsage;
+import io.crosswind.server.cluster.querylog.QueryLog;
+import io.crosswind.server.cluster.querylog.ReplicatedQueryLog;
+import io.crosswind.server.cluster.querylog.ReplicatedViewStore;
+import io.crosswind.server.cluster.querylog.ReportArchive;
+import io.crosswind.server.cluster.querylog.TakeoverScheduler;
 import io.crosswind.server.cluster.raft.RaftVoter;
+import io.crosswind.server.cluster.view.ViewStore;
 import io.crosswind.server.concurrent.PeriodicTask;
 import io.crosswind.server.concurrent.Watchdog;
 import io.crosswind.server.config.ClusterConfig;
@@ -122,7 +142,7 @@ public final class Cluster implements AutoCloseable {
 
   /** Counts the queries in this node's own copy of the log. */
   @VisibleForTesting
-  int countLocalQueries() {
+  public int countLocalQueries() {
     return state.countQueries();
   }
 

@@ -93,7 +93,7 @@ final class SchemaFactory {
     return MESSAGES.get(type);
   }
 
-  /** Returns the name in the schema, such as {@code server_cluster_Command_Save}. */
+  /** Returns the name in the schema, such as {@code server_cluster_querylog_Command_Save}. */
   static String formatName(Class<?> type) {
     return type.getTypeName()
         .replaceFirst("^io\\.crosswind\\.", "")

@@ -8,6 +8,7 @@
  * <p>Thread safety: each request runs on its own virtual thread; the handlers hold no state.
  *
  * <p>Dependencies: {@code batch}, {@code concurrent}, {@code config}, {@code query}, {@code
- * security}, {@code session}, {@code telemetry} and the planner's errors.
+ * results}, {@code security}, {@code sql.session}, {@code sql.systemcatalog}, {@code telemetry} and
+ * the planner.
  */
 package io.crosswind.server.http;

@@ -24,6 +24,25 @@ import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.PeriodicTask;
 import io.crosswind.server.lexer.SearchPaths;
+import io.crosswind.server.local.executor.LocalTiming;
+import io.crosswind.server.local.executor.StageStatement;
+import io.crosswind.server.local.process.ConnectionPool;
+import io.crosswind.server.local.process.LocalOptions;
+import io.crosswind.server.local.process.LocalServer;
+import io.crosswind.server.local.process.LocalSettings;
+import io.crosswind.server.local.process.PipelineExecutor;
+import io.crosswind.server.local.querytree.BuiltInFunctions;
+import io.crosswind.server.local.querytree.LiteralConverter;
+import io.crosswind.server.local.schema.AnalysisCache;
+import io.crosswind.server.local.schema.LogicalSchema;
+import io.crosswind.server.local.schema.QueryAnalyzer;
+import io.crosswind.server.local.schema.ReaderRoles;
+import io.crosswind.server.local.schema.SchemaInstaller;
+import io.crosswind.server.local.schema.SchemaOverlay;
+import io.crosswind.server.local.schema.SearchPathCheck;
+import io.crosswind.server.local.schema.TransientOids;
+import io.crosswind.server.local.schema.UnavailableRelationException;
+import io.crosswind.server.local.schema.ViewEditor;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
@@ -780,7 +799,7 @@ public final class LocalDatabase implements AutoCloseable {
     getInstance();
   }
 
-  ProcessHandle getProcessHandle() {
+  public ProcessHandle getProcessHandle() {
     return getInstance().server.getHandle();
   }
 

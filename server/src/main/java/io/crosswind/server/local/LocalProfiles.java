@@ -4,6 +4,7 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.ServerEnvironment;
 import io.crosswind.planner.schema.SourceProfile;
+import io.crosswind.server.local.process.LocalServer;
 import io.crosswind.server.postgres.CollationVersions;
 import io.crosswind.server.postgres.CommandResult;
 import java.util.Collections;

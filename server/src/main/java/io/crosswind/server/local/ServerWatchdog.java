@@ -2,6 +2,7 @@ package io.crosswind.server.local;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.concurrent.Watchdog;
+import io.crosswind.server.local.process.LocalServer;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

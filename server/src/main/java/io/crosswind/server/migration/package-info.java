@@ -10,7 +10,7 @@
  *
  * <p>Thread safety: public classes are thread-safe.
  *
- * <p>Dependencies: {@code cluster}, {@code dependency}, {@code local}, {@code query}, {@code
+ * <p>Dependencies: {@code cluster.view}, {@code dependency}, {@code local}, {@code query}, {@code
  * security} and the planner.
  */
 package io.crosswind.server.migration;

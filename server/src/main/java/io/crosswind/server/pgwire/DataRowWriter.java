@@ -5,9 +5,9 @@ import io.crosswind.server.batch.ColumnVector;
 import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.postgres.MessageWriter;
 import io.crosswind.server.query.ResultColumn;
-import io.crosswind.server.session.Portal;
-import io.crosswind.server.session.RowSink;
-import io.crosswind.server.session.Statement;
+import io.crosswind.server.sql.evaluation.RowSink;
+import io.crosswind.server.sql.parser.Statement;
+import io.crosswind.server.sql.session.Portal;
 import java.nio.charset.StandardCharsets;
 
 /** Writes a portal's rows as DataRow messages, or as the CopyData messages of a binary COPY. */

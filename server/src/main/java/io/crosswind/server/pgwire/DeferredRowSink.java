@@ -1,7 +1,7 @@
 package io.crosswind.server.pgwire;
 
 import io.crosswind.server.batch.Batch;
-import io.crosswind.server.session.RowSink;
+import io.crosswind.server.sql.evaluation.RowSink;
 
 /** Describes a result only at its first row or its end, so that until then it can be replaced. */
 final class DeferredRowSink implements RowSink {

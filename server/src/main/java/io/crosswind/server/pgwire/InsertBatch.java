@@ -1,9 +1,9 @@
 package io.crosswind.server.pgwire;
 
 import io.crosswind.planner.error.QueryException;
-import io.crosswind.server.session.Portal;
-import io.crosswind.server.session.Session;
-import io.crosswind.server.session.Statement;
+import io.crosswind.server.sql.parser.Statement;
+import io.crosswind.server.sql.session.Portal;
+import io.crosswind.server.sql.session.Session;
 import java.util.ArrayList;
 import java.util.List;
 

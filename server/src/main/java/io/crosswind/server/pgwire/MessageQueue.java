@@ -4,7 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import io.crosswind.server.session.MemoryAccount;
+import io.crosswind.server.sql.session.MemoryAccount;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;

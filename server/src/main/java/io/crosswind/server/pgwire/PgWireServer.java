@@ -1,12 +1,12 @@
 package io.crosswind.server.pgwire;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ConfigException;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.security.AccessControl;
-import io.crosswind.server.session.QueryDispatcher;
+import io.crosswind.server.sql.session.QueryDispatcher;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;

@@ -7,8 +7,8 @@
  * <p>Thread safety: each connection has one virtual thread that reads messages and one that
  * executes them and writes the responses.
  *
- * <p>Dependencies: {@code batch}, {@code cluster}, {@code concurrent}, {@code config}, {@code
- * exchange}, {@code lexer}, {@code postgres}, {@code query}, {@code security}, {@code session} and
- * the planner.
+ * <p>Dependencies: {@code batch}, {@code cluster.membership}, {@code concurrent}, {@code config},
+ * {@code exchange}, {@code lexer}, {@code postgres}, {@code query}, {@code security}, {@code
+ * sql.evaluation}, {@code sql.parameter}, {@code sql.parser}, {@code sql.session} and the planner.
  */
 package io.crosswind.server.pgwire;

@@ -1,7 +1,7 @@
 package io.crosswind.server.results;
 
 import io.crosswind.planner.error.QueryException;
-import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.Exchange;

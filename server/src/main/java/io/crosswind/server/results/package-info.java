@@ -6,7 +6,7 @@
  *
  * <p>Thread safety: a writer is used by one thread; everything else is thread-safe.
  *
- * <p>Dependencies: {@code batch}, {@code cluster}, {@code concurrent}, {@code config}, {@code
- * exchange}, {@code query} and the planner's errors.
+ * <p>Dependencies: {@code batch}, {@code cluster.membership}, {@code cluster.querylog}, {@code
+ * concurrent}, {@code config}, {@code exchange}, {@code query} and the planner.
  */
 package io.crosswind.server.results;

@@ -7,7 +7,7 @@
  * <p>Thread safety: all classes but {@link io.crosswind.server.security.ScramExchange} are
  * thread-safe.
  *
- * <p>Dependencies: {@code cluster}, {@code concurrent}, {@code config}, {@code exchange}, {@code
- * query} and the planner.
+ * <p>Dependencies: {@code cluster.membership}, {@code concurrent}, {@code config}, {@code
+ * exchange}, {@code query} and the planner.
  */
 package io.crosswind.server.security;

@@ -2,7 +2,7 @@ package io.crosswind.server.source;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Maps;
-import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.exchange.Exchange;
 import java.io.IOException;
 import java.nio.file.Files;

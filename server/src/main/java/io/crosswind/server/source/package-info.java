@@ -8,7 +8,7 @@
  *
  * <p>Thread safety: every public method may be called from any thread.
  *
- * <p>Dependencies: {@code batch}, {@code cluster}, {@code concurrent}, {@code config}, {@code
- * exchange}, {@code query}, {@code scheduling} and the planner.
+ * <p>Dependencies: {@code batch}, {@code cluster.membership}, {@code concurrent}, {@code config},
+ * {@code exchange}, {@code query}, {@code scheduling} and the planner.
  */
 package io.crosswind.server.source;

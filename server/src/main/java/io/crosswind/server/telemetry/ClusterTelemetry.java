@@ -22,7 +22,7 @@ import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
-import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.concurrent.RecentValue;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;

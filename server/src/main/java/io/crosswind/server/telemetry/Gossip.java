@@ -5,7 +5,7 @@ import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.estimation.CorrectionSharingPolicy;
 import io.crosswind.planner.estimation.Report;
 import io.crosswind.planner.estimation.ReportScheduler;
-import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.exchange.Exchange;
 import java.util.HashMap;
 import java.util.List;

@@ -4,7 +4,7 @@ import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.estimation.ClusterView;
 import io.crosswind.planner.estimation.Report.LinkReport;
 import io.crosswind.planner.estimation.Report.ServerReport;
-import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.ServerConfig;

@@ -7,7 +7,7 @@
  *
  * <p>Thread safety: all public methods may be called from any thread, and none blocks on I/O.
  *
- * <p>Dependencies: {@code cluster}, {@code config}, {@code exchange}, {@code source} and the
- * planner.
+ * <p>Dependencies: {@code cluster.membership}, {@code concurrent}, {@code config}, {@code
+ * exchange}, {@code scheduling}, {@code source} and the planner.
  */
 package io.crosswind.server.telemetry;

@@ -20,7 +20,7 @@ import io.crosswind.planner.schema.UserType;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.local.LocalDatabase;
-import io.crosswind.server.local.LocalOptions;
+import io.crosswind.server.local.process.LocalOptions;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;

@@ -15,6 +15,12 @@ import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.cluster.election.VoterSupervisor;
+import io.crosswind.server.cluster.membership.GatewayActivity;
+import io.crosswind.server.cluster.membership.GossipMembership;
+import io.crosswind.server.cluster.membership.Membership;
+import io.crosswind.server.cluster.querylog.QueryLog;
+import io.crosswind.server.cluster.querylog.SavedQuery;
 import io.crosswind.server.cluster.raft.LogPosition;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigLoader;
@@ -47,7 +53,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.LoggerFactory;
 
-class ClusterTest {
+public class ClusterTest {
   private static final String SOURCES =
       "sources: [{name: crm, region: r0, url: 'postgresql://reader@127.0.0.1:1/crm'}]";
 
@@ -569,7 +575,7 @@ class ClusterTest {
     }
   }
 
-  static ClusterConfig selectNodes(ClusterConfig config, List<NodeConfig> nodes) {
+  public static ClusterConfig selectNodes(ClusterConfig config, List<NodeConfig> nodes) {
     return new ClusterConfig(
         nodes,
         config.sources(),
@@ -625,7 +631,7 @@ class ClusterTest {
                 && cluster.getNode(node).cluster().countLocalQueries() == queryCount);
   }
 
-  static void copyDirectory(Path source, Path target) throws IOException {
+  public static void copyDirectory(Path source, Path target) throws IOException {
     try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.toList()) {
         Files.copy(file, target.resolve(source.relativize(file).toString()));

@@ -5,6 +5,8 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.server.cluster.querylog.QueryLog;
+import io.crosswind.server.cluster.querylog.SavedQuery;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.exchange.TcpExchange;
 import io.crosswind.server.query.QueryReport;
@@ -110,7 +112,7 @@ public final class TestCluster implements AutoCloseable {
     startNodeWithConfig(id, config);
   }
 
-  void startNodeWithConfig(String id, ClusterConfig nodeConfig) {
+  public void startNodeWithConfig(String id, ClusterConfig nodeConfig) {
     TcpExchange exchange = new TcpExchange(nodeConfig, id);
     Cluster cluster = new Cluster(nodeConfig, id, directory.resolve(id), exchange);
     cluster.getQueryLog().onTakeover(takeovers::add);

@@ -29,10 +29,10 @@ class WireSchemaTest {
   private static final Path RELEASED_SCHEMA = Path.of("src", "test", "resources", "released.proto");
   private static final List<String> STORED_ROOT_TYPES =
       List.of(
-          "server_cluster_ClusterState_Entry",
-          "server_cluster_ClusterState_SnapshotHeader",
-          "server_cluster_LoggedQuery",
-          "server_cluster_LoggedQuery_Stages",
+          "server_cluster_querylog_ClusterState_Entry",
+          "server_cluster_querylog_ClusterState_SnapshotHeader",
+          "server_cluster_querylog_LoggedQuery",
+          "server_cluster_querylog_LoggedQuery_Stages",
           "server_results_ResultFile_Index",
           "server_results_ResultFile_Page");
 
@@ -45,7 +45,7 @@ class WireSchemaTest {
         .extracting(Descriptors.Descriptor::getName)
         .contains(
             "server_execution_worker_Assignment",
-            "server_cluster_Command_Save",
+            "server_cluster_querylog_Command_Save",
             "server_results_ResultFile_Index");
     String text = ProtoFile.formatFile(schema);
     String releasedText = Files.readString(RELEASED_SCHEMA);
@@ -53,7 +53,7 @@ class WireSchemaTest {
         .contains(
             "server_query_StageReport",
             "planner_error_QueryError_Kind",
-            "server_cluster_SavedView");
+            "server_cluster_view_SavedView");
     Predicate<String> isFrozen =
         releasedText.lines().anyMatch(ProtoFile.PROTOCOL_VERSION_LINE::equals)
             ? _ -> true

@@ -19,6 +19,7 @@ import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.local.process.LocalOptions;
 import io.crosswind.server.postgres.Command;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,17 +30,17 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Builds catalogs and stage inputs for tests of the private PostgreSQL. */
-final class LocalFixtures {
-  static final SessionSettings SETTINGS = SessionSettings.createDefault("UTC");
+public final class LocalFixtures {
+  public static final SessionSettings SETTINGS = SessionSettings.createDefault("UTC");
 
   private LocalFixtures() {}
 
-  static LocalDatabase startDatabase(Path directory) {
+  public static LocalDatabase startDatabase(Path directory) {
     return LocalDatabase.start(new LocalOptions(directory, null, 2, 1L << 30, "UTC"));
   }
 
   /** Each column is "name type"; the first one is the primary key. */
-  static LogicalTable createTable(String schema, String name, String... columnDefinitions) {
+  public static LogicalTable createTable(String schema, String name, String... columnDefinitions) {
     List<Column> columns = new ArrayList<>();
     for (String definition : columnDefinitions) {
       List<String> parts = Splitter.on(' ').limit(2).splitToList(definition);
@@ -54,7 +55,7 @@ final class LocalFixtures {
     return new ValueType(parts.getFirst(), parts.size() > 1 ? parts.get(1) : null);
   }
 
-  static Catalog createCatalog(List<UserType> types, LogicalTable... tables) {
+  public static Catalog createCatalog(List<UserType> types, LogicalTable... tables) {
     return new Catalog(
         Objects.hash(types, List.of(tables)),
         new DatabaseLocale("C", "C", "en-US"),
@@ -69,7 +70,7 @@ final class LocalFixtures {
             QueryError.of("08006", "source billing is unreachable")));
   }
 
-  static Input createInput(List<List<Integer>> lookupColumns, String... types) {
+  public static Input createInput(List<List<Integer>> lookupColumns, String... types) {
     return new Input(
         List.of(1L),
         Projection.ofAllColumns(types.length),
@@ -79,7 +80,7 @@ final class LocalFixtures {
   }
 
   /** Runs {@code sql}, in which {@code @0} and {@code @1} stand for the inputs. */
-  static List<List<String>> executeStage(
+  public static List<List<String>> executeStage(
       LocalDatabase database,
       String sql,
       List<Input> definitions,
@@ -98,14 +99,14 @@ final class LocalFixtures {
     return TestBatches.listRows(output);
   }
 
-  static Spool createSpool(Path directory, int columnCount, List<List<String>> rows) {
+  public static Spool createSpool(Path directory, int columnCount, List<List<String>> rows) {
     Spool spool = new SpoolFactory(directory, 1L << 32, 0).createSpool();
     BatchBuilder.createBatches(columnCount, rows).forEach(spool::append);
     spool.finish();
     return spool;
   }
 
-  static List<List<String>> executeDirect(LocalDatabase database, String sql, String user) {
+  public static List<List<String>> executeDirect(LocalDatabase database, String sql, String user) {
     return TestBatches.listRows(
         database.executeDirect(Command.of(sql), Map.of(), user, new CancellationToken()).batches());
   }

@@ -2,7 +2,7 @@ package io.crosswind.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosswind.server.local.PostgresInstallation;
+import io.crosswind.server.local.process.PostgresInstallation;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;

@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.base.Stopwatch;
 import io.crosswind.server.IntermittentFailure;
 import io.crosswind.server.http.ApiClient;
-import io.crosswind.server.local.PostgresInstallation;
+import io.crosswind.server.local.process.PostgresInstallation;
 import io.crosswind.server.postgres.TestPostgres;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;

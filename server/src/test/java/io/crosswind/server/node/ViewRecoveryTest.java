@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.crosswind.planner.schema.TableName;
-import io.crosswind.server.cluster.SavedView;
-import io.crosswind.server.cluster.ViewTransaction;
+import io.crosswind.server.cluster.view.SavedView;
+import io.crosswind.server.cluster.view.ViewTransaction;
 import io.crosswind.server.http.ApiClient;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;

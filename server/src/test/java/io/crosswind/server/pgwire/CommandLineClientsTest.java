@@ -3,7 +3,7 @@ package io.crosswind.server.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.crosswind.server.local.PostgresInstallation;
+import io.crosswind.server.local.process.PostgresInstallation;
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;

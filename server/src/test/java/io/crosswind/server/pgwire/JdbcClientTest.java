@@ -12,7 +12,7 @@ import io.crosswind.server.http.ApiClient;
 import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
-import io.crosswind.server.session.StatementParser;
+import io.crosswind.server.sql.parser.StatementParser;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;

@@ -6,7 +6,7 @@ import com.google.common.base.Splitter;
 import io.crosswind.server.http.ApiClient;
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.TestPostgres;
-import io.crosswind.server.session.StatementParser;
+import io.crosswind.server.sql.parser.StatementParser;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.Connection;

@@ -9,7 +9,7 @@ import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.local.LocalDatabase;
-import io.crosswind.server.local.LocalOptions;
+import io.crosswind.server.local.process.LocalOptions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

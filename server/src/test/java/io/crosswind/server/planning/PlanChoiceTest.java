@@ -12,7 +12,7 @@ import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.local.LocalDatabase;
-import io.crosswind.server.local.LocalOptions;
+import io.crosswind.server.local.process.LocalOptions;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.server.config.TestConfigs;
-import io.crosswind.server.local.PostgresInstallation;
-import io.crosswind.server.local.PostgresProcess;
+import io.crosswind.server.local.process.PostgresInstallation;
+import io.crosswind.server.local.process.PostgresProcess;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.security.auth.module.UnixSystem;
 import io.crosswind.server.config.TestConfigs;
-import io.crosswind.server.local.PostgresInstallation;
-import io.crosswind.server.local.PostgresProcess;
+import io.crosswind.server.local.process.PostgresInstallation;
+import io.crosswind.server.local.process.PostgresProcess;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package io.crosswind.server.source;
 
-import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
 import java.util.List;

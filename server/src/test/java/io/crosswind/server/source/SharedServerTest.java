@@ -11,7 +11,7 @@ import io.crosswind.server.catalog.SourceChecker;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.TestConfigs;
-import io.crosswind.server.local.PostgresInstallation;
+import io.crosswind.server.local.process.PostgresInstallation;
 import io.crosswind.server.postgres.TestPostgres;
 import io.crosswind.server.postgres.TestStandby;
 import io.crosswind.server.source.postgresql.PostgresDriver;

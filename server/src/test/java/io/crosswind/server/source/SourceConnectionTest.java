@@ -18,7 +18,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.TestConfigs;
-import io.crosswind.server.local.PostgresInstallation;
+import io.crosswind.server.local.process.PostgresInstallation;
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;

@@ -11,7 +11,7 @@ import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.UserType;
 import io.crosswind.server.admission.LinkBacklogReporter;
 import io.crosswind.server.admission.Reservation;
-import io.crosswind.server.cluster.SavedQuery;
+import io.crosswind.server.cluster.querylog.SavedQuery;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.PinnedTable;
 import io.crosswind.server.query.AnalyzedQuery;

@@ -2,7 +2,7 @@ package io.crosswind.server.execution.coordinator;
 
 import com.google.common.collect.Maps;
 import io.crosswind.planner.schema.Catalog;
-import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.exchange.Transmission;
 import io.crosswind.server.execution.worker.Assignment;

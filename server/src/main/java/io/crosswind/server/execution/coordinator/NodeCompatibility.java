@@ -5,7 +5,7 @@ import io.crosswind.planner.dialect.EnvironmentDependencies;
 import io.crosswind.planner.search.PlanSpace;
 import io.crosswind.planner.search.RestrictedPlanSpace;
 import io.crosswind.server.catalog.TimeZoneComparison;
-import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.query.QueryRequest;
 import java.util.Map;
 import java.util.Objects;

@@ -4,7 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import io.crosswind.server.cluster.SavedQuery;
+import io.crosswind.server.cluster.querylog.SavedQuery;
 import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.query.QueryReport;
 import java.time.Duration;

@@ -10,7 +10,7 @@ import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.request.PlannerOptions;
 import io.crosswind.server.admission.Reservation;
-import io.crosswind.server.cluster.SavedQuery;
+import io.crosswind.server.cluster.querylog.SavedQuery;
 import io.crosswind.server.query.ClientQuery;
 import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryReport;

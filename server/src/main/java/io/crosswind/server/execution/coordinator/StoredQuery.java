@@ -6,7 +6,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchCodec;
 import io.crosswind.server.batch.BatchSource;
-import io.crosswind.server.cluster.SavedQuery;
+import io.crosswind.server.cluster.querylog.SavedQuery;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.ResultPage;
 import io.crosswind.server.results.ResultStore;

@@ -2,7 +2,7 @@ package io.crosswind.server.execution.worker;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.SqlState;
-import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.cluster.membership.Membership;
 
 /** Tells a stage that its node's disk has failed from one that exceeds a limit on any node. */
 final class DiskFailures {

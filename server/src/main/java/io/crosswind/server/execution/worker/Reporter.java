@@ -1,7 +1,7 @@
 package io.crosswind.server.execution.worker;
 
 import io.crosswind.planner.plan.StageProgress;
-import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.execution.stream.InboundStream;

@@ -2,7 +2,7 @@ package io.crosswind.server.execution.worker;
 
 import io.crosswind.server.balancing.ReplicaBalancer;
 import io.crosswind.server.batch.SpoolFactory;
-import io.crosswind.server.cluster.Membership;
+import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.engine.Engine;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.local.LocalDatabase;

@@ -21,7 +21,7 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.local.LocalDatabase;
-import io.crosswind.server.local.LocalOptions;
+import io.crosswind.server.local.process.LocalOptions;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.TestPostgres;
 import io.crosswind.server.query.ViewDefinition;

@@ -1,0 +1,74 @@
+package io.crosswind.server.cluster.membership;
+
+import io.crosswind.server.config.NodeConfig;
+import java.util.List;
+import java.util.Optional;
+
+/** This node's view of the cluster. No method blocks. */
+public interface Membership {
+  String getLocalNode();
+
+  /** Returns a number that changes at each process start of {@code node}; 0 if never heard. */
+  long getIncarnation(String node);
+
+  boolean isAlive(String node);
+
+  /**
+   * Returns whether {@code node} is down but may only be paused, and waiting a little longer costs
+   * less than repeating the work that it has done since {@code workStartNanos}.
+   */
+  default boolean isWorthWaitingFor(String node, long workStartNanos) {
+    return false;
+  }
+
+  /**
+   * Returns whether {@code node} is shutting down or cannot write to its disk: it finishes its work
+   * and should get no more.
+   */
+  boolean isDraining(String node);
+
+  /** Checks the disk now, after an I/O error. Unlike the other methods, this blocks. */
+  default void checkDisk() {}
+
+  /** Returns whether this node cannot write to its data directory. */
+  boolean hasDiskProblem();
+
+  /** Returns why this node is draining, if it is. */
+  Optional<String> findDrainReason();
+
+  /** Returns the configured nodes, alive or not. */
+  List<NodeConfig> listNodes();
+
+  /** Returns the node that leads the query log. Without one, no gateway is replaced. */
+  Optional<String> findLeader();
+
+  /** Returns the gateway of a primary or replica; empty while it has no live one. */
+  Optional<String> findGateway(String server);
+
+  /**
+   * Returns the ID of the cluster's query log. It is 0 only while no gateway is known. A positive
+   * ID increases with the log's creation time.
+   */
+  default long getLogId() {
+    return 0;
+  }
+
+  /** Returns whether this node is a voter that does not count yet, because it lacks the log. */
+  default boolean isCopyingLog() {
+    return false;
+  }
+
+  /** Returns whether every live node has failed its latest attempt to connect to {@code server}. */
+  default boolean isServerUnreachable(String server) {
+    return false;
+  }
+
+  /** Returns a number that increases whenever the server's gateway changes. */
+  long getGatewayEpoch(String server);
+
+  /** Returns the recent minimum round trip; Integer.MAX_VALUE if the direct link is down. */
+  int getRttMillis(String node);
+
+  /** {@code listener} runs after liveness, draining or a gateway changes, and must not block. */
+  void addListener(Runnable listener);
+}

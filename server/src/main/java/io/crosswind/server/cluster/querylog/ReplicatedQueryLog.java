@@ -1,0 +1,571 @@
+package io.crosswind.server.cluster.querylog;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.cluster.membership.GossipMembership;
+import io.crosswind.server.cluster.membership.NodeStatus;
+import io.crosswind.server.cluster.view.ViewTable;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.Timeouts;
+import io.crosswind.server.config.NodeConfig;
+import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.QueryState;
+import io.crosswind.server.query.ResultPage;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.Timer;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link QueryLog} of any node: sends commands to the leader, and retries across elections. */
+public final class ReplicatedQueryLog implements QueryLog {
+  private static final Duration CALL_TIMEOUT = Duration.ofMillis(2_500);
+  private static final Duration OVERDUE_CALL_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration LATE_ANSWER_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(15);
+  private static final String TRANSACTION_RESOLUTION_UNKNOWN = "08007";
+  private static final Duration LEADER_CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(100);
+
+  /** Long enough for a leader's failure to be detected and another to be elected. */
+  private static final Duration ELECTION_GRACE = Duration.ofSeconds(5);
+
+  /** SQL text at its limit of characters takes up to 4 MiB in UTF-8. */
+  private static final int MAX_COMMAND_BYTE_COUNT = 5 << 20;
+
+  /** With its headers, below the 64 KiB at which a message queues behind result transfers. */
+  private static final int MAX_PART_BYTE_COUNT = 60 << 10;
+
+  private static final int MAX_OVERDUE_COMMAND_COUNT = 8;
+  private static final Duration CACHE_RETENTION = Duration.ofMinutes(1);
+  private static final int MAX_CACHED_CHARACTER_COUNT = 8 << 20;
+  private static final int MIN_CACHED_QUERY_WEIGHT = 4 << 10;
+
+  private final Exchange exchange;
+  private final GossipMembership membership;
+  private final ClusterState localState;
+  private final HandoverHistory handoverHistory;
+  private final CommandBatcher batcher =
+      new CommandBatcher(batch -> commitCommand(batch, CALL_TIMEOUT, this::createElectionWait));
+  private final Timer saveTimer = Metrics.timer("crosswind.query_log.save");
+  private final Map<String, CompletableFuture<SavedQuery>> unfinishedSaves =
+      new ConcurrentHashMap<>();
+
+  /** This node's own finished queries, whose results the client is about to read from it. */
+  private final Cache<String, SavedQuery> finishedQueries =
+      CacheBuilder.newBuilder()
+          .maximumWeight(MAX_CACHED_CHARACTER_COUNT)
+          .<String, SavedQuery>weigher(
+              (_, query) -> Ints.saturatedCast(MIN_CACHED_QUERY_WEIGHT + query.countCharacters()))
+          .expireAfterWrite(CACHE_RETENTION)
+          .build();
+
+  private final Cache<String, Integer> takenAttempts =
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofDays(1)).maximumSize(100_000).build();
+  private volatile @Nullable Consumer<SavedQuery> takeoverListener;
+  private volatile Set<String> activeVoters = Set.of();
+  private volatile long leaderSeenNanos;
+  private final AtomicInteger overdueCommandCount = new AtomicInteger();
+  private volatile boolean isClosed;
+
+  public ReplicatedQueryLog(
+      Exchange exchange, GossipMembership membership, ClusterState localState) {
+    this.exchange = exchange;
+    this.membership = membership;
+    this.localState = localState;
+    handoverHistory = new HandoverHistory(exchange);
+    exchange.registerCallHandler(
+        TakeoverScheduler.Takeover.class, (_, takeover) -> acceptTakeover(takeover));
+  }
+
+  @Override
+  public CompletableFuture<SavedQuery> saveQuery(SavedQuery query) {
+    try {
+      checkAvailability();
+      checkBudget(query.report());
+    } catch (QueryException refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+    String id = query.report().id();
+    Timer.Sample sample = Timer.start();
+    CompletableFuture<SavedQuery> save =
+        batcher
+            .submitCommand(new Command.Save(query, getLocalIncarnation()))
+            .whenComplete((_, failure) -> {
+              sample.stop(saveTimer);
+              QueryError error = failure == null ? null : QueryError.fromThrowable(failure);
+              if (error != null && isRetryable(error)) {
+                abandonSave(query, error);
+              }
+            })
+            .thenCompose(result -> resolveSave(query, result));
+    unfinishedSaves.put(id, save);
+    return save.whenComplete((saved, _) -> {
+      if (saved == null || !saved.report().id().equals(id)) {
+        unfinishedSaves.remove(id);
+      }
+    });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> finishQuery(
+      QueryReport finalReport, List<String> resultNodes, @Nullable ResultPage inlineResult) {
+    return CompletableFuture.supplyAsync(
+        () -> commitFinish(finalReport, resultNodes, inlineResult), Thread::startVirtualThread);
+  }
+
+  @Override
+  public boolean handOverQuery(QueryReport report) {
+    CompletableFuture<SavedQuery> save = unfinishedSaves.get(report.id());
+    if (save != null && save.exceptionally(_ -> null).join() == null) {
+      return false;
+    }
+    List<NodeConfig> otherNodes =
+        membership.listAvailableNodes().stream()
+            .filter(node -> !node.id().equals(membership.getLocalNode()))
+            .toList();
+    List<NodeConfig> successors =
+        membership.findDrainReason().isPresent()
+            ? otherNodes
+            : handoverHistory.listUntriedNodes(report.id(), otherNodes);
+    boolean isAccepted =
+        !successors.isEmpty()
+            && commitUntilClosed(TakeoverScheduler.createClaim(report, successors, membership))
+                .isAccepted();
+    if (isAccepted) {
+      unfinishedSaves.remove(report.id());
+    }
+    return isAccepted;
+  }
+
+  @Override
+  public Optional<SavedQuery> findQuery(String id) {
+    SavedQuery cached = finishedQueries.getIfPresent(id);
+    if (cached != null) {
+      return Optional.of(cached);
+    }
+    Optional<LoggedQuery> local = findFinishedLocally(() -> localState.findQueryWithoutLock(id));
+    if (local.isPresent()) {
+      return local.map(LoggedQuery::expandQuery);
+    }
+    if (!hasQuorum()) {
+      throw createQuorumRefusal();
+    }
+    return callLeader(
+            new LogService.Find(id), LogService.Queries.class, CALL_TIMEOUT, createElectionWait())
+        .queries()
+        .stream()
+        .findFirst();
+  }
+
+  @Override
+  public Optional<SavedQuery> findSubmission(String user, String key) {
+    var idempotencyKey = new QueryTable.IdempotencyKey(user, key);
+    Optional<LoggedQuery> local = findFinishedLocally(() -> localState.findByKey(idempotencyKey));
+    if (local.isPresent()) {
+      return local.map(LoggedQuery::summary);
+    }
+    return Optional.ofNullable(
+            commitOrRefuse(new Command.Resubmit(idempotencyKey)).earlierQueryId())
+        .map(this::getEarlierQuery);
+  }
+
+  @Override
+  public List<QueryReport> listRecentReports(@Nullable String user, int maxCount) {
+    if (!hasQuorum()) {
+      throw createQuorumRefusal();
+    }
+    return callLeader(
+            new LogService.ListRecent(user, maxCount),
+            LogService.Listing.class,
+            CALL_TIMEOUT,
+            createElectionWait())
+        .reports();
+  }
+
+  @Override
+  public Duration measureAge(QueryReport report) {
+    long ageMillis = computeWallAgeMillis(report);
+    long maxMillis = LeaderTasks.CLOCK_INTERVAL.toMillis();
+    if (ageMillis > maxMillis) {
+      maxMillis += fetchLogAgeMillis(report.id());
+    }
+    return Duration.ofMillis(Math.clamp(ageMillis, 0, maxMillis));
+  }
+
+  @Override
+  public boolean hasRetentionEnded(QueryReport report) {
+    Duration retention =
+        Duration.ofSeconds(membership.getConfig().limits().resultRetentionSeconds());
+    long wallAgeMillis = computeWallAgeMillis(report);
+    boolean hasWallClockPassed = wallAgeMillis >= retention.toMillis();
+    // The first step after the commit may count time before it.
+    long stepMillis = LeaderTasks.computeMaxClockStep(retention).toMillis();
+    // That step was longer under an earlier release or a longer retention, so the wall clock must
+    // agree, unless it lags the log's clock by more than any step.
+    long minLogAgeMillis =
+        Math.max(
+            retention.toMillis() + stepMillis,
+            hasWallClockPassed ? 0 : wallAgeMillis + LeaderTasks.CLOCK_INTERVAL.toMillis());
+    Optional<Long> localAgeMillis =
+        findFinishedLocally(() -> localState.findQueryWithoutLock(report.id()))
+            .map(query -> localState.getClockMillis() - query.finishedClockMillis());
+    if (localAgeMillis.isPresent() && localAgeMillis.get() >= minLogAgeMillis) {
+      return true;
+    }
+    // A result that has not expired stays readable without a quorum.
+    boolean isLeaderNeeded =
+        hasWallClockPassed
+            || (localAgeMillis.isEmpty() && finishedQueries.getIfPresent(report.id()) == null);
+    return isLeaderNeeded && fetchLogAgeMillis(report.id()) >= minLogAgeMillis;
+  }
+
+  /** Returns the time since the query's last row or, if it is unfinished, its submission. */
+  private static long computeWallAgeMillis(QueryReport report) {
+    return System.currentTimeMillis()
+        - report.submittedEpochMs()
+        - Objects.requireNonNullElse(report.actualMs(), 0L);
+  }
+
+  private long fetchLogAgeMillis(String id) {
+    return callLeader(new LogService.ReadAge(id), Long.class, CALL_TIMEOUT, createElectionWait());
+  }
+
+  /** Called periodically, so that {@link #hasQuorum} knows when the leader was last seen. */
+  public void observeLeader() {
+    membership
+        .findLeader()
+        .flatMap(membership::findStatus)
+        .ifPresent(leader -> {
+          leaderSeenNanos = System.nanoTime();
+          activeVoters = leader.role().activeVoters();
+        });
+  }
+
+  /** Stays true during an election, while a majority of voters is alive. */
+  @Override
+  public boolean hasQuorum() {
+    observeLeader();
+    Set<String> voters = activeVoters;
+    return !isClosed
+        && voters.stream().filter(membership::isAlive).count() > voters.size() / 2
+        && System.nanoTime() - leaderSeenNanos < ELECTION_GRACE.toNanos();
+  }
+
+  @Override
+  public long computeMinCommitMillis() {
+    long millis =
+        membership
+            .findLeader()
+            .flatMap(membership::findStatus)
+            .map(leader ->
+                (long) leader.nodeRttMillis().getOrDefault(membership.getLocalNode(), 0)
+                    + LeaderPlacement.computeMajorityRttMillis(
+                        leader.nodeRttMillis(), leader.role().activeVoters()))
+            .orElse(0L);
+    return millis < Integer.MAX_VALUE ? millis : 0;
+  }
+
+  @Override
+  public String describeQuorum() {
+    List<String> voters = membership.listConfiguredVoters();
+    List<String> reachable = voters.stream().filter(membership::isAlive).toList();
+    String description = "voters: %s; reachable: %s".formatted(voters, reachable);
+    if (!membership.doesLogExist()) {
+      return description
+          + "; a new log needs every voter and every other node; missing: "
+          + membership.listMissingNodes();
+    }
+    List<String> incomplete =
+        reachable.stream()
+            .filter(node ->
+                membership
+                    .findStatus(node)
+                    .filter(status -> status.role().isLogComplete())
+                    .isEmpty())
+            .toList();
+    return incomplete.isEmpty()
+        ? description
+        : description + "; without a complete log: " + incomplete;
+  }
+
+  @Override
+  public boolean hasBacklog() {
+    return overdueCommandCount.get() > MAX_OVERDUE_COMMAND_COUNT;
+  }
+
+  @Override
+  public void onTakeover(Consumer<SavedQuery> listener) {
+    takeoverListener = listener;
+  }
+
+  public void close() {
+    isClosed = true;
+  }
+
+  /** Blocks. After a refusal the command may still be applied. */
+  Command.Result commitOrRefuse(Command command) {
+    checkAvailability();
+    return batcher.commitCommand(command);
+  }
+
+  /**
+   * Blocks. Throws a refusal only if {@code command} was not sent, and 08007 if it may be applied.
+   */
+  Command.Result commitTransaction(Command.ChangeViews command) {
+    checkAvailability();
+    try {
+      return commitCommand(command, CALL_TIMEOUT, this::createTransactionWait);
+    } catch (QueryException failure) {
+      throw isRetryable(failure.getError())
+          ? new QueryException(
+              TRANSACTION_RESOLUTION_UNKNOWN,
+              "the change to the saved views may or may not be committed: " + failure.getMessage())
+          : failure;
+    }
+  }
+
+  /** Blocks. Returns the views as the leader has applied them. */
+  ViewTable fetchViews() {
+    return callLeader(
+        new LogService.ReadViews(), ViewTable.class, LATE_ANSWER_TIMEOUT, createElectionWait());
+  }
+
+  private CompletableFuture<SavedQuery> resolveSave(SavedQuery query, Command.Result result) {
+    String earlierId = result.earlierQueryId();
+    if (earlierId != null) {
+      return CompletableFuture.supplyAsync(
+          () -> getEarlierQuery(earlierId), Thread::startVirtualThread);
+    }
+    return CompletableFuture.completedFuture(query);
+  }
+
+  private SavedQuery getEarlierQuery(String id) {
+    return findQuery(id)
+        .orElseThrow(
+            () -> LogService.createRefusal("the query with this idempotency key has just expired"));
+  }
+
+  private static Optional<LoggedQuery> findFinishedLocally(Supplier<Optional<LoggedQuery>> lookup) {
+    try {
+      return lookup.get().filter(LoggedQuery::isFinished);
+    } catch (UncheckedIOException _) {
+      // The leader answers while this node rebuilds its reports.
+      return Optional.empty();
+    }
+  }
+
+  private void checkAvailability() {
+    if (!hasQuorum()) {
+      throw createQuorumRefusal();
+    }
+    if (hasBacklog()) {
+      throw LogService.createRefusal("it is working off a backlog");
+    }
+  }
+
+  private void checkBudget(QueryReport report) {
+    for (NodeStatus status : membership.listStatuses()) {
+      Set<String> users = status.role().usersOverLogBudget();
+      if (users.contains(report.formatOwnerKey()) || users.contains(NodeStatus.ALL_USERS)) {
+        throw new QueryException(
+            QueryError.ofRefusal(
+                SqlState.INSUFFICIENT_RESOURCES,
+                "the query log is full for user \"%s\"; lower limits.result_retention_s or give the voters more memory"
+                    .formatted(report.user()),
+                LeaderTasks.CLOCK_INTERVAL.toMillis()));
+      }
+    }
+  }
+
+  /** The save may still be applied, although its client is told {@code error}. */
+  private void abandonSave(SavedQuery query, QueryError error) {
+    QueryReport report = query.report();
+    QueryReport failed =
+        Reports.replaceOutcome(report, report.node(), report.attempt(), QueryState.FAILED, error);
+    Command abandon = new Command.Abandon(query.withReport(failed, List.of()));
+    var _ =
+        CompletableFuture.runAsync(() -> commitUntilClosed(abandon), Thread::startVirtualThread);
+  }
+
+  private boolean commitFinish(
+      QueryReport report, List<String> resultNodes, @Nullable ResultPage inlineResult) {
+    CompletableFuture<SavedQuery> save = unfinishedSaves.get(report.id());
+    SavedQuery saved = save == null ? null : save.exceptionally(_ -> null).join();
+    try {
+      if (save != null && saved == null) {
+        return false;
+      }
+      Command.Finish finish = Command.Finish.create(report, resultNodes, inlineResult);
+      boolean isAccepted = commitUntilClosed(finish).isAccepted();
+      if (isAccepted && saved != null && saved.isStored()) {
+        QueryReport logged =
+            Reports.replaceContent(
+                finish.report(), report.sql(), Reports.shrinkStages(report.stages()));
+        finishedQueries.put(report.id(), saved.withResult(logged, resultNodes, inlineResult));
+      }
+      return isAccepted;
+    } finally {
+      unfinishedSaves.remove(report.id());
+    }
+  }
+
+  private synchronized boolean acceptTakeover(TakeoverScheduler.Takeover takeover) {
+    Consumer<SavedQuery> listener = takeoverListener;
+    if (listener == null || takeover.incarnation() != getLocalIncarnation()) {
+      return false;
+    }
+    QueryReport report = takeover.query().report();
+    Integer takenAttempt = takenAttempts.getIfPresent(report.id());
+    if (takenAttempt == null || takenAttempt < report.attempt()) {
+      takenAttempts.put(report.id(), report.attempt());
+      Thread.startVirtualThread(() -> listener.accept(takeover.query()));
+    }
+    return true;
+  }
+
+  /** While many such commands are overdue, new saves are refused, so that the backlog shrinks. */
+  private Command.Result commitUntilClosed(Command command) {
+    try {
+      return batcher.commitCommand(command);
+    } catch (QueryException failure) {
+      overdueCommandCount.incrementAndGet();
+      try {
+        return commitCommand(command, OVERDUE_CALL_TIMEOUT, () -> () -> !isClosed);
+      } finally {
+        overdueCommandCount.decrementAndGet();
+      }
+    }
+  }
+
+  /** {@code retryConditions} returns the condition for each log entry. */
+  private Command.Result commitCommand(
+      Command command, Duration callTimeout, Supplier<BooleanSupplier> retryConditions) {
+    byte[] bytes = ClusterState.encodeCommand(command);
+    if (bytes.length <= MAX_PART_BYTE_COUNT) {
+      return commitEntry(command, callTimeout, retryConditions.get());
+    }
+    if (bytes.length > MAX_COMMAND_BYTE_COUNT) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a query log entry is limited to %d bytes, got %d"
+              .formatted(MAX_COMMAND_BYTE_COUNT, bytes.length));
+    }
+    List<List<Byte>> parts = Lists.partition(Bytes.asList(bytes), MAX_PART_BYTE_COUNT);
+    Command.Result result;
+    do {
+      long uploadId = ThreadLocalRandom.current().nextLong();
+      for (int index = 0; index < parts.size(); index++) {
+        commitEntry(
+            new Command.AppendPart(uploadId, index, Bytes.toArray(parts.get(index))),
+            callTimeout,
+            retryConditions.get());
+      }
+      result =
+          commitEntry(
+              new Command.ExecuteParts(uploadId, parts.size()), callTimeout, retryConditions.get());
+    } while (result.outcome() == Command.Outcome.PARTS_MISSING);
+    return result;
+  }
+
+  private Command.Result commitEntry(
+      Command command, Duration callTimeout, BooleanSupplier shouldRetry) {
+    return callLeader(
+        new LogService.Commit(command, getLocalIncarnation()),
+        Command.Result.class,
+        callTimeout,
+        shouldRetry);
+  }
+
+  /**
+   * Repeats the call after {@code callTimeout} or a change of leader, but still accepts a slow
+   * leader's first answer.
+   */
+  private <R> R callLeader(
+      Object request, Class<R> type, Duration callTimeout, BooleanSupplier shouldRetry) {
+    CompletableFuture<R> firstAnswer = new CompletableFuture<>();
+    for (Duration delay = MIN_RETRY_DELAY;
+        ;
+        delay = Collections.min(List.of(delay.multipliedBy(2), MAX_RETRY_DELAY))) {
+      Optional<String> leader = membership.findLeader();
+      try {
+        if (leader.isPresent()) {
+          CompletableFuture<R> call =
+              exchange.call(leader.get(), request, type, LATE_ANSWER_TIMEOUT);
+          awaitAnswer(
+              CompletableFuture.anyOf(call.thenAccept(firstAnswer::complete), firstAnswer),
+              leader,
+              callTimeout);
+        }
+      } catch (QueryException failure) {
+        if (!isRetryable(failure.getError())) {
+          throw failure;
+        }
+      }
+      if (firstAnswer.isDone()) {
+        return firstAnswer.join();
+      }
+      if (!shouldRetry.getAsBoolean()) {
+        throw hasQuorum()
+            ? LogService.createRefusal("its leader did not answer in time")
+            : createQuorumRefusal();
+      }
+      Uninterruptibles.sleepUninterruptibly(delay);
+    }
+  }
+
+  private void awaitAnswer(
+      CompletableFuture<Object> answer, Optional<String> leader, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    do {
+      new CancellationToken()
+          .await(Timeouts.completeOnTimeout(answer.copy(), false, LEADER_CHECK_INTERVAL));
+    } while (!answer.isDone()
+        && membership.findLeader().equals(leader)
+        && System.nanoTime() - deadlineNanos < 0);
+  }
+
+  private BooleanSupplier createElectionWait() {
+    long deadlineNanos = System.nanoTime() + ELECTION_GRACE.toNanos();
+    return () -> hasQuorum() && System.nanoTime() < deadlineNanos;
+  }
+
+  private BooleanSupplier createTransactionWait() {
+    long deadlineNanos = System.nanoTime() + TRANSACTION_TIMEOUT.toNanos();
+    return () -> !isClosed && System.nanoTime() - deadlineNanos < 0;
+  }
+
+  private long getLocalIncarnation() {
+    return membership.getIncarnation(membership.getLocalNode());
+  }
+
+  private QueryException createQuorumRefusal() {
+    return LogService.createRefusal("no quorum (%s)".formatted(describeQuorum()));
+  }
+
+  private static boolean isRetryable(QueryError error) {
+    return !error.sqlState().equals(SqlState.PROGRAM_LIMIT_EXCEEDED);
+  }
+}

@@ -1,4 +1,0 @@
-package io.crosswind.server.local;
-
-/** How long a stage waited for a slot, and how long it took to load its inputs and run. */
-public record LocalTiming(double queueSeconds, double executionSeconds) {}

@@ -1,9 +1,0 @@
-package io.crosswind.server.session;
-
-import java.io.InputStream;
-
-/** The client's side of COPY FROM STDIN. */
-public interface CopySource {
-  /** Asks the client for the data, and returns it up to its end. */
-  InputStream openData(int columnCount, boolean isBinary);
-}

@@ -1,4 +1,0 @@
-package io.crosswind.server.session;
-
-/** A message to the client that is not an error. */
-public record Notice(String severity, String sqlState, String message) {}

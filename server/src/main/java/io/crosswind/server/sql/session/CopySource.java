@@ -1,0 +1,9 @@
+package io.crosswind.server.sql.session;
+
+import java.io.InputStream;
+
+/** The client's side of COPY FROM STDIN. */
+public interface CopySource {
+  /** Asks the client for the data, and returns it up to its end. */
+  InputStream openData(int columnCount, boolean isBinary);
+}

@@ -1,0 +1,430 @@
+package io.crosswind.server.sql.session;
+
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Limit;
+import io.crosswind.planner.algebra.Relation.Project;
+import io.crosswind.planner.algebra.Relation.With;
+import io.crosswind.planner.dialect.EnvironmentDependencies;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.UserType;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.FairExecutor;
+import io.crosswind.server.concurrent.FairSemaphore;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.PinnedTable;
+import io.crosswind.server.lexer.SqlFragment;
+import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.local.querytree.TreeSizeLimit;
+import io.crosswind.server.local.schema.UnavailableRelationException;
+import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.ClientQuery;
+import io.crosswind.server.query.QueryContext;
+import io.crosswind.server.query.QueryRequest;
+import io.crosswind.server.query.QueryService;
+import io.crosswind.server.query.RestoredCatalog;
+import io.crosswind.server.query.ViewDefinition;
+import io.crosswind.server.security.AccessControl;
+import io.crosswind.server.security.Client;
+import io.crosswind.server.security.User;
+import io.crosswind.server.sql.evaluation.LocalEvaluator;
+import io.crosswind.server.sql.parameter.SessionParameters;
+import io.crosswind.server.sql.parameter.SettingsRewriter;
+import io.crosswind.server.sql.parser.Statement;
+import io.crosswind.server.sql.systemcatalog.CatalogRewriter;
+import io.crosswind.server.sql.systemcatalog.SystemTables;
+import io.crosswind.server.sql.view.ViewCatalog;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Analyzes a client's query, checks its grants, and builds the request that a coordinator runs. */
+final class RequestFactory {
+  /**
+   * The errors that an outdated catalog can cause: an undefined table, column, type or function, a
+   * type that does not fit, a missing key, an invalid literal such as a new enum label, and a
+   * source that has not been imported yet.
+   */
+  private static final Set<String> STALE_CATALOG_STATES =
+      Set.of(
+          "42P01", "42703", "42704", "42883", "42804", "42809", "42846", "42803", "22P02", "22003",
+          "57P03");
+
+  private static final int SHARED_THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 8);
+  private static final int RESERVED_THREAD_COUNT = 8;
+  private static final long HEAP_BYTE_COUNT = Runtime.getRuntime().maxMemory();
+  private static final long MAX_SMALL_TREE_BYTE_COUNT = HEAP_BYTE_COUNT / 512;
+  private static final long ADMITTED_QUERY_QUEUE_MILLIS = 60_000;
+
+  private final FairExecutor executor =
+      new FairExecutor("analysis", new FairSemaphore(SHARED_THREAD_COUNT, RESERVED_THREAD_COUNT));
+
+  /** Only as many large trees are in memory at once as the heap can hold. */
+  private final FairExecutor largeQueryExecutor =
+      new FairExecutor(
+          "analysis",
+          new FairSemaphore(
+              Math.clamp(HEAP_BYTE_COUNT >> 30, 1, SHARED_THREAD_COUNT),
+              /* reservedPermitCount= */ 0));
+
+  private final Supplier<ClusterConfig> config;
+  private final QueryService queryService;
+  private final LocalDatabase database;
+  private final ViewCatalog views;
+  private final AccessControl accessControl;
+  private final LocalEvaluator evaluator;
+  private final SystemTables systemTables;
+
+  RequestFactory(
+      Supplier<ClusterConfig> config,
+      QueryService queryService,
+      LocalDatabase database,
+      ViewCatalog views,
+      AccessControl accessControl,
+      LocalEvaluator evaluator,
+      SystemTables systemTables) {
+    this.config = config;
+    this.queryService = queryService;
+    this.database = database;
+    this.views = views;
+    this.accessControl = accessControl;
+    this.evaluator = evaluator;
+    this.systemTables = systemTables;
+  }
+
+  AnalyzedQuery analyzeQuery(
+      Client client,
+      SqlFragment text,
+      List<Integer> parameterTypeOids,
+      SessionParameters parameters,
+      QueryContext context,
+      CancellationToken cancellation) {
+    return analyzeQuery(
+        client,
+        text,
+        parameterTypeOids,
+        parameters.toSettings(),
+        parameters.getTimeoutMillis(),
+        context,
+        cancellation);
+  }
+
+  private AnalyzedQuery analyzeQuery(
+      Client client,
+      SqlFragment text,
+      List<Integer> parameterTypeOids,
+      SessionSettings settings,
+      long timeoutMillis,
+      QueryContext context,
+      CancellationToken cancellation) {
+    String user = client.userName();
+    Supplier<AnalyzedQuery> analysis =
+        () -> {
+          try {
+            return database.analyzeQuery(text.sql(), parameterTypeOids, settings, user, context);
+          } catch (QueryException failure) {
+            throw failure.getCause() instanceof UnavailableRelationException denial
+                ? accessControl.denyTable(client, denial.getRelation(), text.sql())
+                : failure;
+          }
+        };
+    AnalyzedQuery query;
+    try {
+      query =
+          queryService.admitAnalysis(
+              user,
+              () ->
+                  cancellation.runWithStatementTimeout(
+                      timeoutMillis,
+                      token ->
+                          analyzeWithRefresh(
+                              text.sql(),
+                              settings,
+                              context,
+                              token,
+                              () ->
+                                  runAnalysis(
+                                      user,
+                                      config.get().limits().maxQueueMs(),
+                                      0,
+                                      token,
+                                      analysis))));
+    } catch (QueryException failure) {
+      throw text.relocateError(failure);
+    }
+    views.checkGrants(client, query);
+    return query;
+  }
+
+  /**
+   * Throws SQLSTATE 42501 unless the client may run {@code sql} now, or the error of its analysis.
+   */
+  AnalyzedQuery analyzeWithGrants(Client client, String sql, SessionSettings settings) {
+    return analyzeQuery(
+        client,
+        new SqlFragment(sql, 0),
+        List.of(),
+        settings,
+        0,
+        QueryContext.EMPTY,
+        new CancellationToken());
+  }
+
+  /** Returns the definition that {@code create}, whose query {@code portal} has analyzed, saves. */
+  ViewDefinition defineView(
+      Client client, Statement.CreateView create, Portal portal, CancellationToken cancellation) {
+    return runAnalysis(
+        client.userName(),
+        config.get().limits().maxQueueMs(),
+        portal.parameters.getTimeoutMillis(),
+        cancellation,
+        () ->
+            database.defineView(
+                create.name().name(),
+                create.columns(),
+                create.query().sql(),
+                portal.getSettings(),
+                portal.prepared.context()));
+  }
+
+  private <T> T runAnalysis(
+      String user,
+      long maxQueueMillis,
+      long timeoutMillis,
+      CancellationToken cancellation,
+      Supplier<T> analysis) {
+    return executor
+        .runTask(
+            user,
+            maxQueueMillis,
+            timeoutMillis,
+            cancellation,
+            () -> TreeSizeLimit.tryRunWithin(MAX_SMALL_TREE_BYTE_COUNT, analysis))
+        .orElseGet(() ->
+            largeQueryExecutor.runTask(
+                user, maxQueueMillis, timeoutMillis, cancellation, analysis));
+  }
+
+  /** A query that has passed admission is not refused under overload. */
+  private AnalyzedQuery analyzeAgain(
+      ClientQuery origin, String sql, List<Integer> parameterTypeOids) {
+    List<PinnedTable> pinnedTables = origin.context().pinnedTables();
+    RestoredCatalog restored =
+        pinnedTables.isEmpty() ? null : queryService.restoreCatalog(pinnedTables);
+    return runAnalysis(
+        origin.user(),
+        ADMITTED_QUERY_QUEUE_MILLIS,
+        0,
+        new CancellationToken(),
+        () ->
+            database.analyzeSubmittedQuery(
+                sql,
+                parameterTypeOids,
+                origin.settings(),
+                origin.user(),
+                origin.context(),
+                restored));
+  }
+
+  /**
+   * Runs {@code analysis} again if it may have used outdated saved views or enum labels, and if it
+   * fails in a way that an outdated source schema can explain.
+   */
+  private AnalyzedQuery analyzeWithRefresh(
+      String sql,
+      SessionSettings settings,
+      QueryContext context,
+      CancellationToken cancellation,
+      Supplier<AnalyzedQuery> analysis) {
+    views.refreshBarriers();
+    long viewVersion = views.getInstalledVersion();
+    boolean hasLatestViews = false;
+    boolean hasLatestSchema = false;
+    boolean hasLatestLabels = false;
+    while (true) {
+      AnalyzedQuery query;
+      try {
+        query = analysis.get();
+        PendingImportCheck.checkQuery(query, settings);
+      } catch (QueryException failure) {
+        String sqlState = failure.getError().sqlState();
+        boolean mayDependOnViews =
+            !hasLatestViews
+                && sqlState.matches("(42|22|0A).*")
+                && !sqlState.equals(SqlState.SYNTAX_ERROR);
+        hasLatestViews |= mayDependOnViews;
+        if (mayDependOnViews
+            && cancellation.awaitTask(views::installLatestViews).version() != viewVersion) {
+          continue;
+        }
+        if (hasLatestSchema || !STALE_CATALOG_STATES.contains(sqlState)) {
+          throw failure;
+        }
+        // The message of 57P03 names the source whose import is missing.
+        String missingSource =
+            sqlState.equals(SqlState.CANNOT_CONNECT_NOW)
+                ? failure.getError().message().replaceFirst("(?s).*source \"([^\"]*)\".*", "$1")
+                : "";
+        cancellation.awaitTask(() ->
+            queryService.refreshSchema(
+                String.join(" ", sql, settings.searchPath(), missingSource)));
+        hasLatestSchema = true;
+        continue;
+      }
+      // The check of a statement's tables covers only the types of their columns.
+      Set<UserType> enumeratedTypes =
+          hasLatestLabels || query.catalog().userTypes().isEmpty()
+              ? Set.of()
+              : EnvironmentDependencies.findEnumeratedTypes(query.relation(), query.catalog());
+      if (!enumeratedTypes.isEmpty()) {
+        cancellation.awaitTask(() -> queryService.refreshEnums(enumeratedTypes));
+        hasLatestLabels = true;
+        continue;
+      }
+      if (hasLatestViews
+          || !views.mayDependOnSavedViews(query, settings, context)
+          || cancellation.awaitTask(views::installLatestViews).version() == viewVersion) {
+        return query;
+      }
+      hasLatestViews = true;
+    }
+  }
+
+  /**
+   * Returns {@code query} with a LIMIT; empty if it ends in LIMIT or OFFSET already or reads no
+   * source.
+   */
+  Optional<AnalyzedQuery> addLimit(
+      Client client,
+      AnalyzedQuery query,
+      long rowCount,
+      SessionParameters parameters,
+      QueryContext context,
+      CancellationToken cancellation) {
+    if (hasOuterLimit(query.relation())) {
+      return Optional.empty();
+    }
+    var text = new SqlFragment(query.sql() + "\nLIMIT " + rowCount, 0);
+    return query.tables().isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            analyzeQuery(
+                client,
+                text,
+                query.listClientParameterTypeOids(),
+                parameters,
+                context,
+                cancellation));
+  }
+
+  private static boolean hasOuterLimit(Relation relation) {
+    return switch (relation) {
+      case Limit _ -> true;
+      case Project project -> hasOuterLimit(project.input());
+      case With with -> hasOuterLimit(with.body());
+      default -> false;
+    };
+  }
+
+  QueryRequest rebuildRequest(ClientQuery origin, Instant submissionTime) {
+    var days =
+        new RelativeDays(
+            database,
+            origin.settings(),
+            origin.getClock(submissionTime).transactionTime(),
+            /* replacesNow= */ false);
+    Function<String, AnalyzedQuery> analysis =
+        sql -> analyzeAgain(origin, sql, origin.parameterTypeOids());
+    AnalyzedQuery query =
+        analyzeWithRefresh(
+            origin.sql(),
+            origin.settings(),
+            origin.context(),
+            new CancellationToken(),
+            () -> analysis.apply(days.replaceInSql(origin.sql(), analysis)));
+    return completeRequest(
+        new Client(origin.user(), "cluster", ""),
+        new QueryRequest(origin, query, days.replaceInParameters(origin.parameterValues(), query)));
+  }
+
+  /** Turns an analyzed query into the request that a coordinator runs. */
+  QueryRequest completeRequest(Client client, QueryRequest analyzed) {
+    AnalyzedQuery query = analyzed.query();
+    if (analyzed.parameterValues().size() != query.parameterTypeOids().size()) {
+      throw new QueryException(
+          SqlState.UNDEFINED_PARAMETER,
+          "the query has %d parameters, got %d values"
+              .formatted(query.parameterTypeOids().size(), analyzed.parameterValues().size()));
+    }
+    QueryRequest request = authorizeRequest(client, analyzed);
+    return query.tables().isEmpty()
+            && !query.columns().isEmpty()
+            && CatalogRewriter.mayReadCatalog(query)
+        ? materializeCatalogQuery(request)
+        : request;
+  }
+
+  /** Checks the grants as they are now, and rewrites references to the catalog. */
+  QueryRequest authorizeRequest(Client client, QueryRequest request) {
+    QueryRequest rewritten = rewriteCatalog(client, request);
+    return new QueryRequest(
+        request.origin(),
+        UnreachablePartitions.removePartitions(
+            rewritten.query(), request.origin().skippedSources(), views::isBarrierView),
+        rewritten.parameterValues());
+  }
+
+  private QueryRequest rewriteCatalog(Client client, QueryRequest request) {
+    AnalyzedQuery query = request.query();
+    views.checkGrants(client, query);
+    User user = accessControl.getUser(client);
+    var rewriter = new CatalogRewriter(user, systemTables);
+    AnalyzedQuery rewritten =
+        SettingsRewriter.rewriteQuery(
+            rewriter.rewriteQuery(query), request.origin().context().parameters());
+    rewritten = BinaryColumnRewriter.rewriteQuery(rewritten, request.origin().context());
+    if (request.origin().context().isTableInput()) {
+      rewritten = OutputSettings.rewriteForStorage(rewritten, request.origin().settings());
+    }
+    rewriter.checkSourceTables(query);
+    return new QueryRequest(request.origin(), rewritten, request.parameterValues());
+  }
+
+  /**
+   * Replaces a catalog query with one that returns its rows from parameters. A stage could not run
+   * it, because stages do not run under the user's role.
+   */
+  private QueryRequest materializeCatalogQuery(QueryRequest request) {
+    List<String> arrays =
+        evaluator.readColumnArrays(request, config.get().limits().queryTimeoutMs());
+    String columns =
+        IntStream.rangeClosed(1, arrays.size())
+            .mapToObj("unnest($%d::text[])"::formatted)
+            .collect(Collectors.joining(", "));
+    AnalyzedQuery query = request.query();
+    AnalyzedQuery replacement = analyzeAgain(request.origin(), "SELECT " + columns, List.of());
+    return new QueryRequest(
+        request.origin(),
+        new AnalyzedQuery(
+            query.sql(),
+            replacement.relation(),
+            replacement.nextVariableId(),
+            query.columns(),
+            replacement.parameterTypeOids(),
+            replacement.parameterTypes(),
+            replacement.tables(),
+            query.relations(),
+            query.views(),
+            replacement.catalog(),
+            List.of()),
+        new ArrayList<>(arrays));
+  }
+}

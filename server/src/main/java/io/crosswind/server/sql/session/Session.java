@@ -1,0 +1,729 @@
+package io.crosswind.server.sql.session;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.QueryClock;
+import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.lexer.SqlFragment;
+import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.QueryContext;
+import io.crosswind.server.query.QueryRequest;
+import io.crosswind.server.query.ResultColumn;
+import io.crosswind.server.security.Client;
+import io.crosswind.server.sql.evaluation.LocalEvaluator;
+import io.crosswind.server.sql.evaluation.RowSink;
+import io.crosswind.server.sql.evaluation.RowStream;
+import io.crosswind.server.sql.parameter.SessionParameters;
+import io.crosswind.server.sql.parser.CopyOptions;
+import io.crosswind.server.sql.parser.CopyParser;
+import io.crosswind.server.sql.parser.Statement;
+import io.crosswind.server.sql.parser.StatementParser;
+import io.crosswind.server.sql.parser.TokenCursor;
+import io.crosswind.server.sql.temporary.ImportedTypeOids;
+import io.crosswind.server.sql.temporary.TableEditor;
+import io.crosswind.server.sql.temporary.TemporaryTables;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One client's session: it prepares, binds and executes statements. */
+public final class Session implements AutoCloseable {
+  public static final QueryError RESULT_TYPE_CHANGED =
+      QueryError.of(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+
+  static final int TEXT_OID = 25;
+  private static final String SQL_STATE_WARNING = "01000";
+
+  private final QueryDispatcher dispatcher;
+  private final Client client;
+  private final Consumer<Notice> notices;
+  private final SessionParameters initialParameters;
+  private final SessionObjects objects;
+  private final Transaction transaction;
+  private final ViewWriter viewWriter;
+  private final TableWriter tableWriter;
+  private final ImportedTypeOids importedTypeOids;
+  private volatile CancellationToken request = new CancellationToken();
+  private volatile @Nullable QueryError endReason;
+  private long receivedNanos;
+
+  /** {@code startupParameters} are applied like SET, and become the values that RESET restores. */
+  public Session(
+      QueryDispatcher dispatcher,
+      Client client,
+      List<Map.Entry<String, String>> startupParameters,
+      Consumer<Notice> notices) {
+    this.dispatcher = dispatcher;
+    this.client = client;
+    this.notices = notices;
+    objects = new SessionObjects(dispatcher.createMemoryAccount(client));
+    initialParameters = dispatcher.createParameters(client, startupParameters);
+
+    viewWriter = dispatcher.createViewWriter(client, notices);
+    transaction =
+        new Transaction(
+            initialParameters,
+            dispatcher.createMemoryAccount(client),
+            notices,
+            objects,
+            viewWriter::commitViews,
+            viewWriter.views()::isConfigured);
+    importedTypeOids = new ImportedTypeOids(dispatcher.getEvaluator());
+    tableWriter =
+        new TableWriter(
+            transaction,
+            importedTypeOids,
+            () ->
+                new TableEditor(
+                    dispatcher.getEvaluator(),
+                    client.userName(),
+                    getParameters(),
+                    transaction.getClock().getTimes(),
+                    request,
+                    transaction::advanceSequences),
+            () -> dispatcher.installLatestViews(getParameters(), request),
+            () -> dispatcher.createMemoryAccount(client),
+            notices);
+  }
+
+  public SessionObjects getObjects() {
+    return objects;
+  }
+
+  public SessionParameters getParameters() {
+    return transaction.getParameters();
+  }
+
+  public TransactionStatus getStatus() {
+    return transaction.getStatus();
+  }
+
+  /** Starts the work up to the next synchronization point. Earlier cancellations are forgotten. */
+  public void startRequest() {
+    request = new CancellationToken();
+    Optional.ofNullable(endReason).ifPresent(request::cancel);
+    startStatement();
+  }
+
+  /** Cancels the current request and every later one. Thread-safe. */
+  public void cancelAllRequests(QueryError reason) {
+    endReason = reason;
+    request.cancel(reason);
+  }
+
+  /** Cancels the current request, if there is one. Thread-safe. */
+  public void cancelRequest() {
+    request.cancel(LocalEvaluator.CANCELLED_BY_USER);
+  }
+
+  /** Commits an implicit transaction, which can fail if it has changed saved views. */
+  public void finishRequest() {
+    transaction.commitImplicitTransaction();
+  }
+
+  /**
+   * As in PostgreSQL, a syntax error in {@code sql} prevents a COMMIT among its earlier {@code
+   * statements}.
+   */
+  public void checkSyntaxBeforeCommit(String sql, List<SqlFragment> statements) {
+    if (statements.reversed().stream()
+        .skip(1)
+        .anyMatch(text -> new TokenCursor(text).acceptAnyToken("commit", "end"))) {
+      dispatcher
+          .getEvaluator()
+          .checkSyntax(sql.replaceFirst("^\uFEFF", " "), client.userName(), request);
+    }
+  }
+
+  public void abortStatement() {
+    transaction.abortStatement();
+  }
+
+  public PreparedStatement prepareStatement(Statement statement, List<Integer> parameterTypeOids) {
+    transaction.requireNotFailed(statement);
+
+    if (statement instanceof Statement.CallFunctions calls) {
+      return new PreparedStatement(
+          statement,
+          SessionFunctions.inferParameterTypes(calls, parameterTypeOids),
+          null,
+          receivedNanos);
+    }
+    if (statement instanceof Statement.ChangeTable change) {
+      return new PreparedStatement(
+          statement,
+          tableWriter.inferParameterTypes(change, parameterTypeOids),
+          null,
+          receivedNanos);
+    }
+    if (!(statement instanceof Statement.WithQuery withQuery)) {
+      return new PreparedStatement(statement, parameterTypeOids, null, receivedNanos);
+    }
+    if (statement instanceof Statement.InsertQuery insert) {
+      var _ = tableWriter.getTable(insert.table(), insert);
+    }
+    return analyzeStatement(
+        withQuery,
+        parameterTypeOids,
+        getParameters(),
+        transaction.getClock().getTimes(),
+        transaction.createContext(
+            withQuery.query().sql(), statement instanceof Statement.InsertQuery));
+  }
+
+  private PreparedStatement analyzeStatement(
+      Statement.WithQuery statement,
+      List<Integer> parameterTypeOids,
+      SessionParameters parameters,
+      QueryClock clock,
+      QueryContext context) {
+    Function<SqlFragment, AnalyzedQuery> analysis =
+        text ->
+            dispatcher
+                .getRequests()
+                .analyzeQuery(client, text, parameterTypeOids, parameters, context, request);
+    SqlFragment queryText = statement.query();
+    // The analysis of a transaction's first statement has its date.
+    if (!clock.transactionTime().equals(clock.statementTime())) {
+      int offset = queryText.characterOffset();
+      var days =
+          new RelativeDays(
+              dispatcher.getEvaluator().getDatabase(),
+              parameters.toSettings(),
+              clock.transactionTime(),
+              /* replacesNow= */ false);
+      queryText =
+          new SqlFragment(
+              days.replaceInSql(
+                  queryText.sql(), sql -> analysis.apply(new SqlFragment(sql, offset))),
+              offset);
+    }
+    AnalyzedQuery query = analysis.apply(queryText);
+    if (statement instanceof Statement.Copy copy) {
+      SqlFragment text =
+          CopyParser.resolveQuery(copy, query, transaction.getTables()::getGeneratedColumns);
+      query = text.equals(copy.query()) ? query : analysis.apply(text);
+    }
+    return new PreparedStatement(
+        statement,
+        query.listClientParameterTypeOids(),
+        query,
+        dispatcher.pinViews(query, context),
+        receivedNanos);
+  }
+
+  /** Returns the columns that Describe reports; empty if the statement returns no rows. */
+  public Optional<List<ResultColumn>> describeColumns(PreparedStatement prepared) {
+    return Optional.ofNullable(
+        switch (prepared.statement()) {
+          case Statement.Select _ -> prepared.getQuery().columns();
+          case Statement.CallFunctions calls -> SessionFunctions.describeColumns(calls);
+          case Statement.Explain _ -> createTextColumns("QUERY PLAN");
+          case Statement.Show(String name) ->
+              createTextColumns(SessionParameters.getDisplayName(name));
+          case Statement.ShowAll _ -> createTextColumns("name", "setting");
+          case Statement.Fetch fetch when !fetch.isMove() ->
+              objects.getPortal(fetch.cursor()).getColumns();
+          default -> null;
+        });
+  }
+
+  public Optional<List<ResultColumn>> describeColumns(Portal portal) {
+    return describeColumns(portal.prepared);
+  }
+
+  /**
+   * Creates a portal.
+   *
+   * @param binaryFormats none for text, one for all columns or one for each column; null if the
+   *     statement decides, as in the simple protocol
+   */
+  public Portal bindPortal(
+      String name,
+      PreparedStatement statement,
+      List<@Nullable String> parameterValues,
+      @Nullable List<Boolean> binaryFormats) {
+    transaction.requireNotFailed(statement.statement());
+    if (parameterValues.size() != statement.parameterTypeOids().size()) {
+      throw new QueryException(
+          SqlState.UNDEFINED_PARAMETER,
+          "there is no parameter $%d".formatted(statement.parameterTypeOids().size()));
+    }
+    PreparedStatement prepared = refreshAnalysis(statement);
+    List<ResultColumn> columns = describeColumns(prepared).orElse(List.of());
+    List<Boolean> formats = binaryFormats == null ? List.of() : binaryFormats;
+    SessionParameters parameters = getParameters();
+    if (prepared.statement() instanceof Statement.Copy copy) {
+      columns = prepared.getQuery().columns();
+      formats = List.of(copy.options().format() == CopyOptions.Format.BINARY);
+    } else if (prepared.statement() instanceof Statement.TableWrite && prepared.query() != null) {
+      parameters = OutputSettings.selectForStorage(prepared.getQuery(), parameters);
+    } else if (prepared.statement() instanceof Statement.Fetch fetch) {
+      Portal cursor = objects.getPortal(fetch.cursor());
+      parameters = cursor.parameters;
+      formats = binaryFormats == null ? List.of(cursor.isBinary(0)) : binaryFormats;
+    }
+    List<@Nullable String> allValues = new ArrayList<>(parameterValues);
+    if (prepared.query() != null) {
+      allValues.addAll(transaction.getTables().formatArrays(prepared.getQuery().temporaryTables()));
+    }
+    BitSet binaryColumns = expandFormats(formats, columns);
+    var portal =
+        new Portal(
+            prepared,
+            allValues,
+            parameters,
+            transaction.getClock().getTimes(),
+            columns,
+            binaryColumns);
+    portal.forwardsRowText =
+        IntStream.range(0, columns.size())
+            .filter(portal::isBinary)
+            .mapToObj(columns::get)
+            .allMatch(
+                column -> Integer.toUnsignedLong(column.typeOid()) < LocalEvaluator.FIRST_USER_OID);
+    portal.byteaColumns =
+        prepared.statement() instanceof Statement.Fetch fetch
+                && !fetch.isMove()
+                && !objects.getPortal(fetch.cursor()).includesText
+            ? objects.getPortal(fetch.cursor()).byteaColumns
+            : BinaryColumnRewriter.selectColumns(
+                columns, binaryColumns, dispatcher.getEvaluator().getCatalog());
+    if (!portal.byteaColumns.stream().allMatch(portal::isBinary)) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot fetch the row values of a binary cursor as text");
+    }
+    return addPortal(name, portal);
+  }
+
+  private Portal addPortal(String name, Portal portal) {
+    portal.savepointCount = transaction.countCreatedSavepoints();
+    objects.addPortal(name, portal);
+    return portal;
+  }
+
+  /**
+   * Runs a portal until it has sent {@code maxRowCount} rows, and returns the command tag; empty if
+   * the portal is suspended.
+   *
+   * @param isFinalRead whether the portal is certain to be closed before another execution
+   */
+  public Optional<String> executePortal(
+      Portal portal,
+      long maxRowCount,
+      boolean isFinalRead,
+      RowSink clientSink,
+      CopySource copySource) {
+    request.throwIfCancelled();
+    Statement statement = portal.getStatement();
+    transaction.requireNotFailed(statement);
+    SessionSettings settings = getParameters().toSettings();
+    AnalyzedQuery query =
+        (statement instanceof Statement.Fetch fetch ? objects.getPortal(fetch.cursor()) : portal)
+            .prepared.query();
+    RowSink sink =
+        query == null
+                || settings.toStageParameters().equals(portal.getSettings().toStageParameters())
+            ? clientSink
+            : new ReformattingSink(clientSink, portal, query, settings, dispatcher.getEvaluator());
+    Optional<String> commandTag =
+        switch (statement) {
+          case Statement.Select _ -> executeSelect(portal, maxRowCount, isFinalRead, sink);
+          case Statement.CallFunctions _ ->
+              Optional.of(sendRows(portal, maxRowCount, sink))
+                  .filter(rowCount -> rowCount < maxRowCount)
+                  .map("SELECT %d"::formatted);
+          case Statement.Copy _ -> Optional.of("COPY " + sendRows(portal, Long.MAX_VALUE, sink));
+          case Statement.Explain _ ->
+              Optional.of("EXPLAIN").filter(_ -> sendRows(portal, maxRowCount, sink) < maxRowCount);
+          case Statement.Show _, Statement.ShowAll _ ->
+              Optional.of("SHOW").filter(_ -> sendRows(portal, maxRowCount, sink) < maxRowCount);
+          case Statement.Fetch fetch -> executeFetch(portal, fetch, maxRowCount, sink);
+          case Statement.Declare declare -> Optional.of(declareCursor(portal, declare));
+          case Statement.TransactionControl control ->
+              Optional.of(transaction.executeControl(control));
+          case Statement.StateChange change -> Optional.of(changeState(change));
+          case Statement.TableWrite write ->
+              Optional.of(
+                  tableWriter.executeWrite(
+                      write, portal, rows -> sendRows(portal, Long.MAX_VALUE, rows), copySource));
+          case Statement.ViewWrite write ->
+              Optional.of(viewWriter.executeWrite(write, portal, transaction, request));
+          case Statement.Empty _ -> Optional.of("");
+        };
+    finishStatement();
+    return commandTag;
+  }
+
+  /** Runs portals of one INSERT of values, all or none, and returns their command tags. */
+  public List<String> executeInserts(List<Portal> portals) {
+    request.throwIfCancelled();
+    transaction.requireNotFailed(portals.getFirst().getStatement());
+    List<String> commandTags =
+        tableWriter.changeTable((Statement.ChangeTable) portals.getFirst().getStatement(), portals);
+    finishStatement();
+    return commandTags;
+  }
+
+  @Override
+  public void close() {
+
+    objects.closeAllPortals();
+    objects.removeAllStatements();
+    transaction.close();
+  }
+
+  /**
+   * Sets {@code statement_timestamp()}, and starts the time that {@code statement_timeout} limits.
+   */
+  public void startStatement() {
+    receivedNanos = System.nanoTime();
+    transaction.getClock().startStatement();
+  }
+
+  /** The statements of one simple query have their own timeouts, and one timestamp. */
+  private void finishStatement() {
+    receivedNanos = System.nanoTime();
+    transaction.getClock().finishStatement();
+  }
+
+  /**
+   * Returns the current OIDs of the parameters' types. An imported type's OID changes if it is
+   * created again.
+   */
+  public List<Integer> resolveParameterTypes(PreparedStatement prepared) {
+    if (prepared.statement() instanceof Statement.ChangeTable) {
+      return importedTypeOids.resolveOids(
+          prepared.parameterTypeOids(), getParameters().getTimeoutMillis(), request);
+    }
+    List<Integer> typeOids = new ArrayList<>(prepared.parameterTypeOids());
+    for (int index = 0; index < typeOids.size() && prepared.query() != null; index++) {
+      ValueType type = prepared.getQuery().parameterTypes().get(index);
+      if (Integer.compareUnsigned(typeOids.get(index), LocalEvaluator.FIRST_USER_OID) >= 0) {
+        typeOids.set(
+            index, dispatcher.getEvaluator().findTypeOid(type, getParameters().toSettings()));
+      }
+    }
+    return typeOids;
+  }
+
+  /** Analyzes a statement of an earlier request again: the catalog or settings may have changed. */
+  private PreparedStatement refreshAnalysis(PreparedStatement prepared) {
+    if (prepared.query() == null || prepared.receivedNanos() == receivedNanos) {
+      return prepared;
+    }
+    PreparedStatement refreshed =
+        prepareStatement(prepared.statement(), resolveParameterTypes(prepared));
+    if (!refreshed.getQuery().columns().equals(prepared.getQuery().columns())) {
+      throw new QueryException(RESULT_TYPE_CHANGED);
+    }
+    return refreshed;
+  }
+
+  private Optional<String> executeSelect(
+      Portal portal, long maxRowCount, boolean isFinalRead, RowSink sink) {
+    long readLimit = maxRowCount;
+    if (isFinalRead && portal.rows == null) {
+      Optional<AnalyzedQuery> limitedQuery =
+          dispatcher
+              .getRequests()
+              .addLimit(
+                  client,
+                  portal.prepared.getQuery(),
+                  maxRowCount,
+                  portal.parameters,
+                  portal.prepared.context(),
+                  request);
+      if (limitedQuery.isPresent()) {
+        portal.startRows(startQuery(portal, limitedQuery.get()));
+        readLimit = Long.MAX_VALUE;
+      }
+    }
+    long rowCount = sendRows(portal, readLimit, sink);
+    return rowCount < maxRowCount ? Optional.of("SELECT " + rowCount) : Optional.empty();
+  }
+
+  private long sendRows(Portal portal, long maxRowCount, RowSink sink) {
+    if (portal.rows == null) {
+      portal.startRows(openRows(portal));
+    }
+    sink.startRows();
+    long rowCount = Objects.requireNonNull(portal.rows).transferRows(maxRowCount, sink, request);
+    portal.consumedRowCount += rowCount;
+    sink.finishRows();
+    return rowCount;
+  }
+
+  private RowStream openRows(Portal portal) {
+    return switch (portal.getStatement()) {
+      case Statement.CallFunctions calls ->
+          SessionFunctions.evaluateCalls(
+              calls,
+              portal.parameterValues,
+              this::changeState,
+              name -> dispatcher.getEvaluator().readParameter(name, getParameters()));
+      case Statement.Explain explain -> {
+        QueryRequest query = createRequest(portal, portal.prepared.getQuery());
+        List<String> lines = dispatcher.explainQuery(client, query, explain.isAnalyze(), request);
+        yield RowStream.ofRows(1, lines.stream().map(List::of).toList());
+      }
+      case Statement.Show(String name) ->
+          RowStream.ofRows(
+              1, List.of(List.of(dispatcher.getEvaluator().readParameter(name, getParameters()))));
+      case Statement.ShowAll _ -> {
+        List<List<String>> rows = new ArrayList<>();
+        new TreeMap<>(getParameters().values())
+            .forEach(
+                (name, value) -> rows.add(List.of(SessionParameters.getDisplayName(name), value)));
+        yield RowStream.ofRows(2, rows);
+      }
+      default -> startQuery(portal, portal.prepared.getQuery());
+    };
+  }
+
+  private RowStream startQuery(Portal portal, AnalyzedQuery query) {
+    Consumer<String> reporter =
+        message -> {
+          if (getParameters().areNoticesEnabled()) {
+            notices.accept(new Notice("NOTICE", SqlState.SUCCESSFUL_COMPLETION, message));
+          }
+        };
+    transaction
+        .getClock()
+        .recordQuery(query, portal.getStatement() instanceof Statement.TableWrite);
+    var cancellation = new CancellationToken();
+    try (var _ = RowStream.forwardCancellation(request, cancellation)) {
+      return dispatcher.startQuery(
+          client,
+          createRequest(portal, query),
+          transaction.getTables(),
+          portal,
+          cancellation,
+          reporter,
+          message -> notices.accept(new Notice("WARNING", SQL_STATE_WARNING, message)));
+    }
+  }
+
+  private QueryRequest createRequest(Portal portal, AnalyzedQuery query) {
+    // A plan binds the parameter 'now', but a query that reads no source has none.
+    var days =
+        new RelativeDays(
+            dispatcher.getEvaluator().getDatabase(),
+            portal.getSettings(),
+            portal.clock.transactionTime(),
+            /* replacesNow= */ query.tables().isEmpty());
+    QueryRequest created =
+        dispatcher.createRequest(
+            client,
+            portal.parameters,
+            query,
+            portal
+                .prepared
+                .context()
+                .withOutputFormat(
+                    portal.byteaColumns,
+                    portal.getStatement() instanceof Statement.TableWrite,
+                    portal.includesText),
+            days.replaceInParameters(portal.parameterValues, query),
+            receivedNanos,
+            request);
+    List<String> skippedSources = created.origin().skippedSources();
+    if (!skippedSources.isEmpty()) {
+      notices.accept(
+          new Notice(
+              "WARNING",
+              SQL_STATE_WARNING,
+              "the result lacks the partitions of unreachable sources: skipped_sources="
+                  + String.join(",", skippedSources)));
+    }
+    return new QueryRequest(
+        created.origin().withClock(portal.clock), created.query(), created.parameterValues());
+  }
+
+  private String declareCursor(Portal portal, Statement.Declare declare) {
+    if (!declare.isHeld()) {
+      transaction.requireBlock("DECLARE CURSOR");
+    }
+    PreparedStatement prepared = portal.prepared;
+    var select =
+        new PreparedStatement(
+            new Statement.Select(declare.query()),
+            prepared.parameterTypeOids(),
+            prepared.query(),
+            prepared.context(),
+            receivedNanos);
+    openCursor(declare.cursor(), select, portal, declare.isBinary()).isHeld = declare.isHeld();
+    return "DECLARE CURSOR";
+  }
+
+  /** Starts {@code select} with the parameter values and settings of {@code origin}. */
+  private Portal openCursor(
+      String name, PreparedStatement select, Portal origin, boolean isBinary) {
+    List<ResultColumn> columns = select.getQuery().columns();
+    BitSet binaryColumns = expandFormats(List.of(isBinary), columns);
+    Portal cursor =
+        addPortal(
+            name,
+            new Portal(
+                select,
+                origin.parameterValues,
+                origin.parameters,
+                origin.clock,
+                columns,
+                binaryColumns));
+    List<Integer> unparsableColumns =
+        BinaryColumnRewriter.selectColumns(
+            columns, expandFormats(List.of(true), columns), dispatcher.getEvaluator().getCatalog());
+    cursor.isCursor = true;
+    cursor.includesText =
+        !unparsableColumns.isEmpty() && BinaryColumnRewriter.canSendAllTypes(select.getQuery());
+    cursor.byteaColumns = isBinary || cursor.includesText ? unparsableColumns : List.of();
+    try {
+      cursor.startRows(openRows(cursor));
+    } catch (QueryException failure) {
+      objects.closePortal(name);
+      throw failure;
+    }
+    return cursor;
+  }
+
+  /** Analyzes and starts a cursor again after a schema change, unless it has returned a row. */
+  public boolean tryReopenCursor(String name) {
+    Portal previous = objects.getPortal(name);
+    if (previous.rows == null || previous.rows.hasTransferredRows()) {
+      return false;
+    }
+    objects.closePortal(name);
+    PreparedStatement select =
+        analyzeStatement(
+            (Statement.Select) previous.getStatement(),
+            previous.prepared.parameterTypeOids(),
+            previous.parameters,
+            previous.clock,
+            previous.prepared.context());
+    Portal cursor = openCursor(name, select, previous, previous.isBinary(0));
+    cursor.isHeld = previous.isHeld;
+    cursor.isCommitted = previous.isCommitted;
+    cursor.savepointCount = previous.savepointCount;
+    return true;
+  }
+
+  private Optional<String> executeFetch(
+      Portal portal, Statement.Fetch fetch, long maxRowCount, RowSink sink) {
+    Portal cursor = objects.getPortal(fetch.cursor());
+    if (!(cursor.getStatement() instanceof Statement.Select)) {
+      throw new QueryException(
+          SqlState.INVALID_CURSOR_NAME, "portal \"%s\" is not a cursor".formatted(fetch.cursor()));
+    }
+    if (portal.fetchedRowCount == 0) {
+      long skippedRowCount = fetch.offset() - (fetch.isAbsolute() ? cursor.consumedRowCount : 0);
+      if (skippedRowCount < 0) {
+        throw StatementParser.createForwardOnlyError();
+      }
+      if (skippedRowCount > 0) {
+        sendRows(cursor, skippedRowCount, (_, _, _) -> {});
+      }
+    }
+    if (fetch.isMove()) {
+      return Optional.of("MOVE " + sendRows(cursor, fetch.maxRowCount(), (_, _, _) -> {}));
+    }
+    long rowCount =
+        sendRows(
+            cursor,
+            Math.min(maxRowCount, fetch.maxRowCount() - portal.fetchedRowCount),
+            cursor.includesText
+                ? new FormatSelectingSink(sink, portal, cursor.byteaColumns)
+                : sink);
+    portal.fetchedRowCount += rowCount;
+    return rowCount < maxRowCount
+        ? Optional.of("FETCH " + portal.fetchedRowCount)
+        : Optional.empty();
+  }
+
+  private String changeState(Statement.StateChange statement) {
+    return switch (statement) {
+      case Statement.NoOperation(String commandTag) -> commandTag;
+      case Statement.SetParameter set -> {
+        String value = set.value();
+        String newValue =
+            value == null
+                ? initialParameters.findAssignedValue(set.name())
+                : ParameterRules.normalizeValue(
+                    set.name(), value, getParameters(), dispatcher.getEvaluator());
+        transaction.changeParameters(
+            values -> values.withValue(set.name(), newValue),
+            set.isLocal() || set.name().equals(SessionParameters.READ_ONLY));
+        yield set.commandTag();
+      }
+      case Statement.ResetAll _ -> {
+        boolean wasReadOnly = transaction.isReadOnly();
+        transaction.changeParameters(_ -> initialParameters, false);
+        transaction.setReadOnly(wasReadOnly);
+        yield "RESET";
+      }
+      case Statement.DiscardAll _ -> {
+        if (getStatus() != TransactionStatus.IDLE) {
+          throw new QueryException(
+              SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+        }
+        objects.closeAllPortals();
+        objects.removeAllStatements();
+        transaction.changeParameters(_ -> initialParameters, false);
+        transaction.changeTables(TemporaryTables.EMPTY);
+        yield "DISCARD ALL";
+      }
+      case Statement.Close(String cursor) when cursor != null -> {
+        objects.getPortal(cursor);
+        objects.closePortal(cursor);
+        yield "CLOSE CURSOR";
+      }
+      case Statement.Close _ -> {
+        objects.closeAllPortals();
+        yield "CLOSE CURSOR ALL";
+      }
+      case Statement.Deallocate(String name) when name != null -> {
+        objects.getStatement(name);
+        objects.removeStatement(name);
+        yield "DEALLOCATE";
+      }
+      case Statement.Deallocate _ -> {
+        objects.removeAllStatements();
+        yield "DEALLOCATE ALL";
+      }
+    };
+  }
+
+  private static BitSet expandFormats(List<Boolean> formats, List<ResultColumn> columns) {
+    if (formats.size() > 1 && formats.size() != columns.size()) {
+      throw new QueryException(
+          SqlState.PROTOCOL_VIOLATION,
+          "bind message has %d result formats but query has %d columns"
+              .formatted(formats.size(), columns.size()));
+    }
+    var binaryColumns = new BitSet();
+    for (int column = 0; column < columns.size() && !formats.isEmpty(); column++) {
+      binaryColumns.set(column, formats.get(column % formats.size()));
+    }
+    return binaryColumns;
+  }
+
+  private static List<ResultColumn> createTextColumns(String... names) {
+    return Arrays.stream(names).map(Session::createTextColumn).toList();
+  }
+
+  static ResultColumn createTextColumn(String name) {
+    return new ResultColumn(name, ValueType.of("text"), TEXT_OID, (short) -1, -1);
+  }
+}
