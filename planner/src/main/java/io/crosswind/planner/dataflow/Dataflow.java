@@ -14,6 +14,7 @@ import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Quantity;
 import io.crosswind.planner.cost.QueryCorrections;
 import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.schema.Catalog;
 import java.util.ArrayList;
@@ -401,7 +402,7 @@ public final class Dataflow {
     }
     return createDataset(
         createFragment(
-            new Task.Concatenation(),
+            new Task.Concatenation(new Operation.Concatenation(/* interleavesProducers= */ true)),
             inputs.stream().map(input -> createFeed(input, Routing.ALL)).toList(),
             placeAtCoordinator(),
             OperatorEstimator.estimateOperator(

@@ -176,7 +176,7 @@ public final class PlanEmitter {
     switch (fragment.task()) {
       case Task.Summary summary -> operation = summary.operation();
       case Task.Selection selection -> operation = selection.operations().apply(layout);
-      case Task.Concatenation _ -> operation = new Operation.Concatenation();
+      case Task.Concatenation concatenation -> operation = concatenation.operation();
       case Task.Evaluation task -> {
         Relation relation = requireNonNull(bound.relation());
         if (PlanValidator.IS_ENABLED) {

@@ -25,8 +25,8 @@ public sealed interface Task {
   record Selection(List<Variable> keys, Function<List<Variable>, Operation> operations)
       implements Task {}
 
-  /** The rows of the feeds, in the order of the feeds and of their producers. */
-  record Concatenation() implements Task {}
+  /** An operation that passes on the rows of all feeds, which have the same columns. */
+  record Concatenation(Operation.Concatenation operation) implements Task {}
 
   /** An operation that describes the only feed, and whose consumers read all its columns. */
   record Summary(Operation operation) implements Task {}

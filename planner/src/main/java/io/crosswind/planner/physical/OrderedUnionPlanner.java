@@ -1,155 +1,105 @@
 package io.crosswind.planner.physical;
 
-import com.google.common.primitives.Longs;
 import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Limit;
 import io.crosswind.planner.algebra.Relation.Project;
 import io.crosswind.planner.algebra.Relation.SetOperation;
-import io.crosswind.planner.algebra.Relation.SetOperator;
 import io.crosswind.planner.algebra.Relation.Sort;
+import io.crosswind.planner.algebra.Relation.With;
 import io.crosswind.planner.algebra.Relations;
-import io.crosswind.planner.algebra.Scalar.Constant;
-import io.crosswind.planner.algebra.Scalar.Variable;
-import io.crosswind.planner.algebra.SortKey;
-import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.dataflow.Routing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans a sort or top-N of a UNION ALL whose first key is the index of the branch. It concatenates
- * the branches, so the first rows wait for no later branch. See journal/planner-union-order.md.
+ * Plans a sort or top-N of an {@link OrderedUnion} as the concatenation of its branches. They run
+ * concurrently, and no row waits for a later branch. See journal/planner-union-order.md.
  */
-record OrderedUnionPlanner(PlanBuilder builder) {
-  /**
-   * @param union has each branch in its own order, and with its own limit
-   * @param limit the operator's limit over {@code union}, without sort keys; null for a sort
-   */
-  private record Concatenation(SetOperation union, @Nullable Limit limit) {}
+final class OrderedUnionPlanner {
+  private final PlanBuilder builder;
+  private final LogicalQuery query;
+  private final Dataflow dataflow;
 
-  /** Returns null if {@code operator} has another form, or is to be planned as a sort. */
+  OrderedUnionPlanner(PlanBuilder builder) {
+    this.builder = builder;
+    query = builder.query;
+    dataflow = builder.dataflow;
+  }
+
+  /** Returns null if {@code operator} has another form, or remains one statement at a source. */
   @Nullable Dataset planOperator(Relation operator) {
-    LogicalQuery query = builder.query;
-    // Otherwise the projection that removes the keys would become one statement with the sort.
-    if (operator instanceof Project project
-        && !PostgresPlanner.isRequired(project)
-        && query.locator.isLocal(project)) {
-      Dataset rows = planOperator(project.input());
-      return rows == null ? null : builder.applyRowwise(rows, project);
-    }
-    if (!(operator instanceof Sort || operator instanceof Limit)
-        || !(Relations.listInputs(operator).getFirst() instanceof SetOperation union)
-        || union.operator() != SetOperator.UNION_ALL
-        || !query.allowsNodeStages()
-        || PostgresPlanner.isRequired(operator)
-        || PostgresPlanner.isRequired(union)) {
+    if (!query.allowsNodeStages()) {
       return null;
     }
-    Concatenation concatenation =
-        query
-            .derive(operator, Concatenation.class, () -> splitOperator(operator, union))
-            .orElse(null);
-    if (concatenation == null
-        || !builder.chooseFlag(query.getKey(operator, "branches"), isPreferred(operator, union))) {
+    return switch (operator) {
+      case Project project -> planProjection(project);
+      case Sort _, Limit _ -> planSort(operator);
+      default -> null;
+    };
+  }
+
+  /** The projection that removes the keys needs no stage, and must not join a source's sort. */
+  private @Nullable Dataset planProjection(Project project) {
+    if (!(project.input() instanceof Sort || project.input() instanceof Limit)
+        || findUnion(project.input()).isEmpty()
+        || PostgresPlanner.isRequired(project)) {
       return null;
     }
-    SetOperation ordered = concatenation.union();
+    Dataset rows = planSort(project.input());
+    return rows == null || project.assignments().stream().allMatch(Assignment::isIdentity)
+        ? rows
+        : builder.applyRowwise(rows, project);
+  }
+
+  private Optional<OrderedUnion> findUnion(Relation sort) {
+    return query.derive(sort, OrderedUnion.class, () -> OrderedUnion.find(sort, query.allocator));
+  }
+
+  private @Nullable Dataset planSort(Relation sort) {
+    OrderedUnion union = findUnion(sort).orElse(null);
+    // A source that has all tables of a WITH query also joins them.
+    if (union == null
+        || (query.locator.isLocal(sort)
+            && (!union.commonTables().isEmpty()
+                || !builder.chooseFlag(
+                    query.getKey(sort, "concatenation"), isWorthSplitting(sort, union))))) {
+      return null;
+    }
+    if (!union.commonTables().isEmpty()) {
+      return builder.planRelation(
+          query.derive(sort, With.class, () -> union.moveBelowCommonTables(sort)), Demand.ALL_ROWS);
+    }
+    SetOperation sorted = union.sortedBranches();
     List<Dataset> branches = new ArrayList<>();
-    for (Relation branch : ordered.inputs()) {
-      branches.add(builder.planRenamed(branch, Demand.ALL_ROWS, ordered.columns()));
+    for (Relation branch : sorted.inputs()) {
+      branches.add(builder.planRenamed(branch, Demand.ALL_ROWS, sorted.columns()));
     }
     builder.guards.recordConcatenation();
-    Dataset rows = builder.dataflow.concatenateBranches(ordered, branches);
-    return concatenation.limit() == null
-        ? rows
-        : builder.dataflow.evaluate(
-            concatenation.limit(),
+    Dataset rows = dataflow.concatenateBranches(sorted, branches);
+    return sort instanceof Limit limit
+        ? dataflow.evaluate(
+            new Limit(sorted, List.of(), limit.offset(), limit.count(), false),
             List.of(new Dataflow.Read(rows, Routing.ALL)),
-            builder.dataflow.placeAtCoordinator(),
-            /* isPartial= */ false);
+            dataflow.placeAtCoordinator(),
+            /* isPartial= */ false)
+        : rows;
   }
 
-  /** A small union at one source remains one statement, unless it would run needless branches. */
-  private boolean isPreferred(Relation operator, SetOperation union) {
-    if (operator instanceof Limit limit
-        && (!builder.query.locator.isLocal(operator)
-            || builder.estimator.estimateRows(union.inputs().getFirst()).rowCount()
-                >= Relations.findRowGoal(limit).orElse(Long.MAX_VALUE))) {
-      return true;
-    }
-    return builder.estimator.estimateRows(union).getByteCount() > JoinPlacer.MAX_GATHERED_BYTES;
-  }
-
-  private static Optional<Concatenation> splitOperator(Relation operator, SetOperation union) {
-    Limit limit = operator instanceof Limit each ? each : null;
-    List<SortKey> order = limit == null ? ((Sort) operator).order() : limit.order();
-    if (order.isEmpty()
-        || (limit != null && (limit.hasTies() || limit.isBarrier()))
-        || !isBranchIndex(order.getFirst(), union)) {
-      return Optional.empty();
-    }
-    OptionalLong rowGoal = limit == null ? OptionalLong.empty() : Relations.findRowGoal(limit);
-    List<Relation> branches = new ArrayList<>();
-    for (Relation branch : union.inputs()) {
-      List<SortKey> keys = new ArrayList<>();
-      for (SortKey key : order) {
-        Variable column = branch.columns().get(union.columns().indexOf(key.variable()));
-        if (findConstant(branch, column) == null) {
-          if (!column.type().equals(key.variable().type())) {
-            return Optional.empty();
-          }
-          keys.add(new SortKey(column, key.isDescending(), key.areNullsFirst()));
-        }
-      }
-      if (rowGoal.isPresent()) {
-        Constant count = Constant.ofBigint(rowGoal.getAsLong());
-        branches.add(new Limit(branch, keys, Limit.NO_OFFSET, count, false));
-      } else {
-        branches.add(keys.isEmpty() ? branch : new Sort(branch, keys));
-      }
-    }
-    var ordered = new SetOperation(union.operator(), branches, union.columns());
-    return Optional.of(
-        new Concatenation(
-            ordered,
-            limit == null
-                ? null
-                : new Limit(ordered, List.of(), limit.offset(), limit.count(), false)));
-  }
-
-  /** Returns whether {@code key} is a constant in each branch, and ascends with the branches. */
-  private static boolean isBranchIndex(SortKey key, SetOperation union) {
-    if (key.isDescending() || !key.variable().type().equals(Types.BIGINT)) {
-      return false;
-    }
-    int columnIndex = union.columns().indexOf(key.variable());
-    long previousValue = Long.MIN_VALUE;
-    for (Relation branch : union.inputs()) {
-      Constant constant = findConstant(branch, branch.columns().get(columnIndex));
-      Long value =
-          constant == null || constant.text() == null ? null : Longs.tryParse(constant.text());
-      if (value == null || value <= previousValue) {
-        return false;
-      }
-      previousValue = value;
-    }
-    return true;
-  }
-
-  private static @Nullable Constant findConstant(Relation branch, Variable column) {
-    if (branch instanceof Project project) {
-      for (Assignment assignment : project.assignments()) {
-        if (assignment.variable().equals(column) && assignment.value() instanceof Constant value) {
-          return value;
-        }
-      }
-    }
-    return null;
+  /** Returns whether a union at one source is large, or its LIMIT does not need the last branch. */
+  private boolean isWorthSplitting(Relation sort, OrderedUnion union) {
+    List<Relation> branches = union.sortedBranches().inputs();
+    double leadingRowCount =
+        branches.subList(0, branches.size() - 1).stream()
+            .mapToDouble(branch -> builder.estimator.estimateRows(branch).rowCount())
+            .sum();
+    return (sort instanceof Limit limit
+            && leadingRowCount >= Relations.findRowGoal(limit).orElse(Long.MAX_VALUE))
+        || builder.estimator.estimateRows(union.sortedBranches()).getByteCount()
+            > JoinPlacer.MAX_GATHERED_BYTES;
   }
 }

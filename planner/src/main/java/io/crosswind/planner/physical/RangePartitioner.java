@@ -75,7 +75,7 @@ final class RangePartitioner {
     Dataset sorted = dataflow.evaluate(operator, List.of(read), placements, false);
     return dataflow.createDataset(
         dataflow.createFragment(
-            new Task.Concatenation(),
+            new Task.Concatenation(new Operation.Concatenation(/* interleavesProducers= */ false)),
             List.of(dataflow.createFeed(sorted, Routing.ALL)),
             dataflow.placeAtCoordinator(),
             sorted.getEstimate(),

@@ -221,6 +221,11 @@ public sealed interface Operation {
   /** A sort key by its index among the columns of input 0. */
   record RangeKey(int column, boolean isDescending, boolean areNullsFirst) {}
 
-  /** The rows of the inputs, in the order of the inputs and of their producers. */
-  record Concatenation() implements Operation {}
+  /**
+   * The rows of the inputs, one input after the other.
+   *
+   * @param interleavesProducers whether the producers of an input are read as their rows arrive,
+   *     instead of one after the other
+   */
+  record Concatenation(boolean interleavesProducers) implements Operation {}
 }

@@ -33,6 +33,7 @@ import io.crosswind.server.engine.summary.KeySummaryBuilder;
 import io.crosswind.server.engine.summary.KeySummaryFilter;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A node's Java stages and the threads that they share. Thread-safe. */
 public final class Engine implements AutoCloseable {
@@ -208,11 +209,13 @@ public final class Engine implements AutoCloseable {
                           key.areNullsFirst()))
                   .toList(),
               rangeCount);
-      case Operation.Concatenation _ ->
+      case Operation.Concatenation(boolean interleavesProducers) ->
           sink ->
               spools.stream()
-                  .flatMap(List::stream)
-                  .forEach(spool -> new SpoolScan(context, List.of(spool), true).produceRows(sink));
+                  .flatMap(input ->
+                      interleavesProducers ? Stream.of(input) : input.stream().map(List::of))
+                  .forEach(
+                      group -> new SpoolScan(context, group, group.size() == 1).produceRows(sink));
       default -> throw new IllegalArgumentException("not a Java stage: " + request.operation());
     };
   }

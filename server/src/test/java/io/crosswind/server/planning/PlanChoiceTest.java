@@ -146,6 +146,8 @@ class PlanChoiceTest {
         List.of(
             "SELECT id FROM sales UNION ALL SELECT id FROM users",
             "SELECT id FROM users UNION ALL SELECT id FROM users",
+            "SELECT id FROM sales UNION ALL SELECT id FROM users UNION ALL SELECT 0.5",
+            "WITH s AS MATERIALIZED (SELECT id FROM sales) SELECT id FROM s UNION ALL SELECT count(*) FROM s",
             "SELECT id FROM sales UNION ALL SELECT count(*) FROM visits LIMIT 10",
             "SELECT id FROM users UNION ALL SELECT count(*) FROM tariffs LIMIT 10")) {
       Plan plan = createPlan(sql);

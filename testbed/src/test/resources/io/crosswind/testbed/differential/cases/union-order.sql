@@ -73,3 +73,19 @@ SELECT * FROM ((SELECT label, amount FROM union_sales ORDER BY amount) UNION ALL
 SELECT upper(label) FROM ((SELECT label, amount FROM union_sales ORDER BY amount) UNION ALL SELECT 'total', 0) q WHERE amount < 20 LIMIT 30;
 WITH report AS MATERIALIZED ((SELECT label FROM union_sales ORDER BY amount) UNION ALL SELECT 'total') SELECT * FROM report;
 WITH report AS MATERIALIZED ((SELECT label FROM union_sales ORDER BY amount) UNION ALL SELECT 'total') SELECT label, (SELECT count(*) FROM report) FROM report WHERE label LIKE '%t%' OFFSET 598 LIMIT 5;
+
+-- Conversions, conditions and barriers between the result and the union apply to each branch.
+-- ordered
+-- many plans
+(SELECT id FROM union_sales ORDER BY label) UNION ALL SELECT 1 FROM union_sales UNION ALL SELECT 2.5 UNION ALL (SELECT amount::float8 FROM union_sales ORDER BY id DESC);
+(SELECT id FROM union_sales ORDER BY label) UNION ALL SELECT 1 FROM union_sales UNION ALL SELECT 2.5 OFFSET 590 LIMIT 20;
+SELECT amount + 1, amount + 1, md5(label) FROM ((SELECT label, amount FROM union_sales ORDER BY amount) UNION ALL SELECT 'total', 0 OFFSET 0) q WHERE 1000 / (amount + 1) > 3 OFFSET 240 LIMIT 20;
+SELECT FROM union_sales UNION ALL SELECT FROM items LIMIT 610;
+
+-- A user's own first key may be a constant of each branch.
+-- ordered
+-- many plans
+SELECT 1::bigint AS part, id FROM union_sales UNION ALL SELECT 2, id FROM items ORDER BY part, id DESC OFFSET 595 LIMIT 10;
+SELECT 2::bigint AS part, id FROM union_sales UNION ALL SELECT 1, id FROM items ORDER BY part, id;
+SELECT 1::bigint AS part, id FROM union_sales UNION ALL SELECT 1, id FROM items ORDER BY part, id;
+SELECT 1::bigint AS part, id FROM union_sales UNION ALL SELECT 2, id FROM items ORDER BY part DESC, id;
