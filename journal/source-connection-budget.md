@@ -22,6 +22,9 @@ The first four were reasoned about, not built.
 
 - The budget is the lowest `max_connections` that any session has, or else half of the server's.
   Without the key, a session still has at most 20. From 8 on, one is left for a takeover.
+- If several sessions all have one role, the default stays within its `CONNECTION LIMIT`. Under a limit
+  of 30, ten of 12 databases took 2 or 3 connections, and two had no worker and failed with 53300. A
+  single session needs no such rule: it works with the connections that it gets.
 - Three quarters are guaranteed in equal shares, at least 3 for each session if that fits. They are
   never lent, so each database makes progress whatever the others do: that rules out deadlock. The
   rest is lent by max-min fairness. Of 50, each of 12 databases has 3, and a busy one up to 16.

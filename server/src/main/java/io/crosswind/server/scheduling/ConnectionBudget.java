@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * of another session can release. The rest is lent by max-min fairness over the demands. Sessions
  * that see the same claims compute the same division. See journal/source-connection-budget.md.
  *
- * @param serverMaxConnections the server's own {@code max_connections}
+ * @param serverMaxConnections the server's own {@code max_connections}, or twice the connection
+ *     limit of the sessions' common role if that is lower
  * @param allowsLending false if queries hold connections between statements, so that a lent one
  *     could not be reclaimed without a deadlock or a lost snapshot
  * @param ownDemandCount how many connections the session could use now
@@ -160,7 +161,7 @@ public record ConnectionBudget(
             getTotalCount(),
             Objects.equals(findConfiguredCount(), getTotalCount())
                 ? "the lowest max_connections among them"
-                : "at most half of the server's max_connections",
+                : "at most half of the server's max_connections, and the role's connection limit",
             getMaxSessionCount(),
             countRequired(sessionCount),
             findConfiguredCount() == null ? " or for any one, or raise the server's own" : "");

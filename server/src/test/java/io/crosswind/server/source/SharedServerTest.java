@@ -106,6 +106,24 @@ class SharedServerTest {
   }
 
   @Test
+  void defaultBudgetStaysWithinTheConnectionLimitOfACommonRole() throws IOException {
+    server.executeScript("postgres", "ALTER ROLE reader CONNECTION LIMIT 15");
+    try {
+      TestGateway gateway = startGateway(0, 6, _ -> "");
+
+      // Each would otherwise reserve 6, and the first ones would leave the last no worker.
+      waitUntil(() -> server.queryLong(RESERVATION_COUNT_SQL.formatted(2)) == 6);
+      for (int index = 0; index < 6; index++) {
+        try (SnapshotLease lease = gateway.gateway.openSnapshot("s" + index, false)) {
+          assertThat(queryValue(lease, "SELECT current_database()")).isEqualTo("d" + index);
+        }
+      }
+    } finally {
+      server.executeScript("postgres", "ALTER ROLE reader CONNECTION LIMIT -1");
+    }
+  }
+
+  @Test
   void burstAtAStandbyDoesNotDeadlock() throws IOException {
     try (var standby = new TestStandby(server, "")) {
       TestGateway gateway =

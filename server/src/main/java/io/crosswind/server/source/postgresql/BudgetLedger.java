@@ -24,15 +24,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class BudgetLedger {
   private static final String PUBLISH_SQL = "SELECT set_config('application_name', $1, false)";
+
+  /**
+   * The default budget is half of the first column. It stays within the connection limit of a role
+   * that several sessions, and all of them, have: the first ones could leave the last no worker.
+   */
   private static final String READ_SQL =
       """
-      SELECT current_setting('max_connections'), sign(pid - pg_backend_pid()),
-        split_part(application_name, ' ', 4)
+      SELECT least(current_setting('max_connections')::bigint,
+          CASE WHEN count(*) OVER () > 1 AND min(usesysid) OVER () = max(usesysid) OVER () THEN (
+            SELECT 2 * rolconnlimit::bigint FROM pg_roles
+            WHERE rolname = session_user AND rolconnlimit >= 0 AND NOT rolsuper) END),
+        sign(pid - pg_backend_pid()), split_part(application_name, ' ', 4)
       FROM pg_stat_get_activity(NULL)
       WHERE pid = pg_backend_pid() OR application_name ~ $1\
       """;
 
   /**
+   * @param serverMaxConnections see {@link io.crosswind.server.scheduling.ConnectionBudget}
    * @param rank how many sessions precede this one: admitted ones first, then by process ID
    */
   record Reading(int serverMaxConnections, List<Claim> otherClaims, int rank) {}
