@@ -17,6 +17,7 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -165,7 +166,7 @@ public final class ConstantEvaluator {
       return new Result(scale, text, new BigDecimal(text), true);
     }
     if (type.equals(Types.DATE) && DATE.matcher(text).matches()) {
-      return new Result(scale, text, toSeconds(LocalDate.parse(text)), true);
+      return parseDate(text);
     }
     if (scale == ValueScale.TEXT && !isInterval(type)) {
       return new Result(scale, text, BigDecimal.ZERO, false);
@@ -174,6 +175,15 @@ public final class ConstantEvaluator {
     return Double.isFinite(number)
         ? new Result(getScale(type), text, BigDecimal.valueOf(number), false)
         : null;
+  }
+
+  /** Returns null for an invalid date, which the text operand of a cast may be. */
+  private static @Nullable Result parseDate(String text) {
+    try {
+      return new Result(ValueScale.TIME, text, toSeconds(LocalDate.parse(text)), true);
+    } catch (DateTimeParseException _) {
+      return null;
+    }
   }
 
   private static @Nullable Result computeCall(Call call) {

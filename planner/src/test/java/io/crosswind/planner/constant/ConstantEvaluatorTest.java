@@ -62,6 +62,8 @@ class ConstantEvaluatorTest {
     "2024-02-29::date, timestamp with time zone, ",
     "2024-02-29 23:00:00+00::timestamp with time zone, date, ",
     "infinity::date, timestamp without time zone, ",
+    "2023-02-30::text, date, ",
+    "2023-13-01::text, date, ",
   })
   void evaluatesCast(String operand, String type, @Nullable String expectedText) {
     assertThat(ConstantEvaluator.evaluateCast(parseConstant(operand), ValueType.of(type)))
