@@ -139,3 +139,4 @@ Each file records one design decision: the problem, the options with their numbe
 - [Leads from the independent tests of plan switches](leads-switching.md)
 - [Review of the tests that lost lines since 0.2.0](review-changed-tests.md)
 - [The manual of 0.3.0 against the promises of 0.2.0](review-promises.md)
+- [The SQL refusals and limits of 0.4.0](review-sql-limits.md)

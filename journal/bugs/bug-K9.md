@@ -8,4 +8,4 @@
 
 **No fix is possible, and one PostgreSQL shares the anomaly.** A plain `SELECT count(*)` at the source, without Crosswind, also returns 0 if it waits for a remote `TRUNCATE` and reload: `postgres_fdw` takes its remote snapshot before the lock. Locking all foreign tables first would therefore not help. The role can read the remote catalog only through foreign tables that an administrator would have to create. Reading an empty table again in a new transaction would miss remote views and partitions, which lose only some rows.
 
-**Test.** `OpenSourceBugsTest.losesNoRowsOfAForeignTableThatItsServerRewrites`, expected to fail. `sourceAloneLosesTheRowsOfAForeignTableThatItsServerRewrites` shows PostgreSQL's own behavior.
+**Test.** It is [a stated limit](../review-sql-limits.md). `OpenSourceBugsTest.sourceAloneLosesTheRowsOfAForeignTableThatItsServerRewrites` shows PostgreSQL's own behavior.

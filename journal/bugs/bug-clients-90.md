@@ -12,6 +12,6 @@ A failed write rolls back to a savepoint and reads its sequences.
 **Open.** Values are still reused if the write was cancelled, was a `COPY FREEZE`, or never started because its query failed.
 
 **Test.** In `TemporaryTableTypesTest`, `rollbackDoesNotReuseIdentityValues`, `failedInsertDoesNotReuseIdentityValues` and the two `sequencesMatchPostgres` tests, which failed without the fix.
-`cancelledInsertDoesNotReuseIdentityValues`, `failedCopyFreezeDoesNotReuseIdentityValues` and `insertWithAFailedQueryDoesNotReuseIdentityValues` are expected to fail.
+A cancelled write, a failed `COPY FREEZE` and a failed query are [a stated limit](../review-sql-limits.md).
 
 **Cost.** A write of a table with sequences takes three more local round trips, and copies the map of tables of each savepoint; not measured.

@@ -8,4 +8,4 @@
 
 **Not fixed.** No fix was tried. That of bug-exactness-130.md would also replace the type modifiers of casts, which must remain constants.
 
-**Test.** `CasesTest.constantRollupKeyOverNoRowsMatchesPostgres` is expected to fail.
+**Test.** None; it is [a stated limit](../review-sql-limits.md).

@@ -10,7 +10,7 @@
 
 **Not covered.** SQL promises none of these orders. No keys are added across an ordinary join or for the order of the final rows. Above LATERAL or UNION ALL, none are added across a set-returning select list, for a user-defined aggregate, for a window whose result depends on peers, or for a LIMIT whose input can fail on a later row.
 
-**Test.** `CasesTest` with `cases/subquery-order.sql`. `SubqueryOrderTest` has an expected failure for each order that is not covered, except for a user-defined aggregate, which was not compared.
+**Test.** `CasesTest` with `cases/subquery-order.sql`. The orders that are not covered are [a stated limit](../review-sql-limits.md).
 
 **Cost.** These consumers sort, so such a LIMIT reads its whole input. An order-sensitive aggregate over a sorted LATERAL subquery or a LATERAL function numbers the outer rows in one stage. A subquery that stays correlated runs for each outer row. None of this was measured.
 

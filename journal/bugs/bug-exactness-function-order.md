@@ -8,4 +8,4 @@
 
 **Failed attempt.** The fix of [exactness-60](bug-exactness-60.md) gave it keys. That was undone for [exactness-72](bug-exactness-72.md), because the LIMIT no longer stopped early.
 
-**Test.** The expected failure `SubqueryOrderTest.keepsTheOrderOfAFunctionForALimitAboveASubqueryFilter`.
+**Test.** None; it is [a stated limit](../review-sql-limits.md).

@@ -13,6 +13,6 @@ What remains: if the primary's clock is ahead of both, a commit that is first ob
 stream, and a new gateway for one lag limit. Dropping the commit's time as a proof would make every log-shipping standby unreadable.
 
 **Test.** `SkewedStandbyTest`, which failed without the fix. The finder's two cases hold.
-`firstMeasurementIsRightIfTheClockOfTheNodeIsBehindToo` is expected to fail.
+The case in which the node's clock is behind too is [a stated limit](../review-sql-limits.md).
 
 **Cost.** A node whose clock is ahead by more than the limit does not read a standby that is not streaming.

@@ -8,4 +8,4 @@
 
 **Fix.** None.
 
-**Test.** `OpenClusterBugsTest.reportedSnapshotOfAStandbyExcludesRunningTransactions`, expected to fail.
+**Test.** None; it is [a stated limit](../review-sql-limits.md).

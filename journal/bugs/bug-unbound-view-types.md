@@ -10,6 +10,6 @@
 
 **Limit.** A name that moved before the upgrade keeps its new meaning: nothing recorded the old one.
 
-**Test.** `ViewMigrationTest.savesTheBindingsThatAViewLacks`. `UpgradeTest.viewOfEarlierReleaseIgnoresAnEnumLabelReusedBeforeTheUpgrade` and its sibling for a type name show the limit, and are expected to fail.
+**Test.** `ViewMigrationTest.savesTheBindingsThatAViewLacks`. A change before the upgrade is [a stated limit](../review-sql-limits.md).
 
 **Cost.** One log entry for each such view. A transaction that changes the view at that moment gets 40001.

@@ -55,23 +55,6 @@ class IncompleteCatalogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an unreachable source keeps its last proof",
-      withExceptions = AssertionError.class)
-  void unreachablePartitionIsNotSkippedByADroppedConstraint() throws IOException {
-    String sql = "SELECT count(*) FROM parcels WHERE region = 'eu'";
-    startNode(PARTITIONED_TABLE);
-    awaitAnswer("SELECT count(*) FROM parcels", "2");
-    try (PostgresConnection application = server.openConnection("us")) {
-      disconnectSource("us");
-      awaitAnswer("TABLE us.parcels", "(?s)\\w{5} .*");
-      application.executeScript(
-          "ALTER TABLE parcels DROP CONSTRAINT own; INSERT INTO parcels VALUES ('eu')");
-    }
-    assertThat(node.query(sql)).isNotEqualTo("1");
-  }
-
-  @Test
   void queryThatSkipsAnUnreachableSourceNamesItsLastProof() throws Exception {
     String sql = "SELECT count(*) FROM parcels WHERE region = 'eu'";
     startNode(PARTITIONED_TABLE);

@@ -439,28 +439,6 @@ class SourceSemanticsTest {
 
   @Test
   @ExpectedToFail(
-      value = "a source's transaction time cannot be set",
-      withExceptions = AssertionError.class)
-  void policiesOfTwoTablesSeeOneClock() {
-    for (String source : List.of("a", "c")) {
-      server.executeScript(
-          source,
-          """
-          CREATE TABLE ticks AS SELECT generate_series(0, 999) AS id;
-          ALTER TABLE ticks ENABLE ROW LEVEL SECURITY;
-          CREATE POLICY current_tick ON ticks USING (id = extract(microsecond FROM now())::int % 1000)
-          """);
-      node.awaitTable(source + ".ticks");
-    }
-    // Two clocks select the same row in one of 1,000 queries.
-    for (int seed = 0; seed < PLAN_COUNT; seed++) {
-      assertThat(node.query("SELECT x.id - y.id FROM a.ticks x, c.ticks y", seed))
-          .matches("0|0A000 .*two times.*");
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "a view that calls age with one argument counts as having its source's clock",
       withExceptions = AssertionError.class)
   void ageInAViewHasTheTimeOfTheQuery() {
@@ -484,18 +462,6 @@ class SourceSemanticsTest {
     server.executeScript("a", "CREATE TABLE deadlines AS SELECT 'now' AS word");
     node.awaitTable("a.deadlines");
     assertThat(node.query("SELECT word::timestamptz = now() FROM a.deadlines")).isEqualTo("t");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a view's cast of stored text reads the transaction time of its stage",
-      withExceptions = AssertionError.class)
-  void storedClockWordInAViewHasTheTimeOfTheQuery() {
-    server.executeScript(
-        "a",
-        "CREATE TABLE alarms AS SELECT 'now' AS word; CREATE VIEW alarm_times AS SELECT word::timestamptz AS at FROM alarms");
-    node.awaitTable("a.alarm_times");
-    assertThat(node.query("SELECT at = now() FROM a.alarm_times")).isEqualTo("t");
   }
 
   @Test

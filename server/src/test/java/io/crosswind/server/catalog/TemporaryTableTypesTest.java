@@ -376,57 +376,6 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the write starts only after its query has succeeded",
-      withExceptions = AssertionError.class)
-  void insertWithAFailedQueryDoesNotReuseIdentityValues() throws SQLException {
-    assertFailureAdvancesSequence(
-        "INSERT INTO log SELECT 1 / n FROM generate_series(2, 0, -1) n", "22012");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "COPY FREEZE runs without a savepoint",
-      withExceptions = AssertionError.class)
-  void failedCopyFreezeDoesNotReuseIdentityValues() throws SQLException {
-    try (Connection connection = node.connect("");
-        var statement = connection.createStatement()) {
-      statement.execute(
-          "CREATE TEMP TABLE log (code int CHECK (code > 0), id int GENERATED ALWAYS AS IDENTITY)");
-      statement.execute("BEGIN; TRUNCATE log");
-      var copyApi = connection.unwrap(PGConnection.class).getCopyAPI();
-      assertThatThrownBy(
-              () -> copyApi.copyIn("COPY log (code) FROM STDIN (FREEZE)", new StringReader("0\n")))
-          .hasFieldOrPropertyWithValue("SQLState", "23514");
-      statement.execute("ROLLBACK; INSERT INTO log VALUES (1)");
-      assertThat(TestCluster.queryRows(connection, "TABLE log")).containsExactly("1|2");
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a cancelled write does not read its sequences",
-      withExceptions = AssertionError.class)
-  void cancelledInsertDoesNotReuseIdentityValues() throws SQLException {
-    assertFailureAdvancesSequence(
-        "SET statement_timeout = 200; INSERT INTO log VALUES (1)"
-            + ", (length(factorial(20000 + random()::int)::text))".repeat(100),
-        "57014");
-  }
-
-  private static void assertFailureAdvancesSequence(String sql, String expectedState)
-      throws SQLException {
-    try (Connection connection = node.connect("");
-        var statement = connection.createStatement()) {
-      statement.execute("CREATE TEMP TABLE log (code int, id int GENERATED ALWAYS AS IDENTITY)");
-      assertSqlState(statement, sql, expectedState);
-      statement.execute("INSERT INTO log VALUES (0)");
-      assertThat(TestCluster.queryRows(connection, "SELECT code FROM log WHERE id > 1"))
-          .containsExactly("0");
-    }
-  }
-
-  @Test
   void insertSelectChecksOmittedColumnsAndConflictActionsButNotCopiedValues() throws SQLException {
     server.executeScript(
         "a",

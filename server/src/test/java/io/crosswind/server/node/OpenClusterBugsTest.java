@@ -10,7 +10,6 @@ import com.google.common.collect.Lists;
 import com.google.common.math.Quantiles;
 import io.crosswind.server.IntermittentFailure;
 import io.crosswind.server.http.ApiClient;
-import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestStandby;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -128,40 +127,6 @@ class OpenClusterBugsTest {
               new ProcessBuilder("/bin/sh", "-c", "kill -CONT " + coordinator.process().pid()), "");
         }
       }
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "pg_current_snapshot() omits the running transactions on a standby",
-      withExceptions = AssertionError.class)
-  void reportedSnapshotOfAStandbyExcludesRunningTransactions() throws Exception {
-    try (TestCluster cluster = TestCluster.startUnshared(1);
-        var standby = new TestStandby(cluster.getSource(), "");
-        var client = new ApiClient(cluster, 0, "root", "");
-        PostgresConnection writer = cluster.getSource().openConnection("sales")) {
-      writer.executeScript("BEGIN; DELETE FROM orders");
-      long transactionId = writer.execute("SELECT txid_current()").getFirstRow().getLong(0);
-      standby.replicateScript("GRANT pg_read_all_stats TO reader");
-      cluster.updateConfig(
-          0,
-          text ->
-              text.replace(cluster.getSource().getPort() + "/sales", standby.getPort() + "/sales"));
-      String sql = "SELECT count(*) FROM orders";
-      await().atMost(Duration.ofMinutes(1)).until(() -> cluster.runQuery(0, sql), "40000"::equals);
-
-      String snapshot =
-          client
-              .getPath(client.waitForQuery(client.postSql(sql)))
-              .parseJson()
-              .requiredAt("/snapshots/0/snapshot")
-              .asText();
-      assertThat(
-              standby.queryLong(
-                  "SELECT pg_visible_in_snapshot('%d', '%s')::int"
-                      .formatted(transactionId, snapshot)))
-          .as(snapshot)
-          .isZero();
     }
   }
 

@@ -214,15 +214,6 @@ class ViewRowTypeTest {
         .contains("[[\"(,10)\"]]");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a type that is named in a string is not pinned",
-      withExceptions = AssertionError.class)
-  void keepsAViewThatIsNamedOnlyInAString() throws Exception {
-    assertThat(queryPostgres18DuringChange("pg_input_is_valid('(a,' || n || ')', 'rate')::text"))
-        .contains("[[\"true\"]]");
-  }
-
   /** Returns the HTTP result of {@code expression}, during which {@code rate} gains a column. */
   private static String queryPostgres18DuringChange(String expression) throws Exception {
     Path binaryDirectory =

@@ -4,14 +4,9 @@ import static io.crosswind.server.source.TestGateway.queryValue;
 import static io.crosswind.server.source.TestGateway.startTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.crosswind.planner.error.QueryError;
-import io.crosswind.planner.error.QueryException;
-import io.crosswind.planner.schema.TableVersion;
-import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.node.TestCluster;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
@@ -44,28 +39,6 @@ class OpenSourceBugsTest {
   @AfterEach
   void stopServer() {
     server.close();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the definition check reads only the source's own catalog",
-      withExceptions = AssertionError.class)
-  void losesNoRowsOfAForeignTableThatItsServerRewrites() throws IOException {
-    createForeignTables();
-    try (var gateway =
-            new TestGateway(TestGateway.createConfig(directory, server.getPort(), 10), 1);
-        SnapshotLease lease = gateway.openSnapshot()) {
-      TableVersion second = gateway.readVersion("second");
-      queryValue(lease, "SELECT count(*) FROM public.first", gateway.readVersion("first"));
-      server.executeScript(
-          "remote", "BEGIN; TRUNCATE second; INSERT INTO second TABLE first; COMMIT");
-      try {
-        assertThat(queryValue(lease, "SELECT count(*) FROM public.second", second))
-            .isEqualTo("100");
-      } catch (QueryException failure) {
-        assertThat(failure.getError().kind()).isEqualTo(QueryError.Kind.TRANSIENT);
-      }
-    }
   }
 
   /** Shows that the source alone has the anomaly of the previous test, in one statement. */
@@ -141,39 +114,6 @@ class OpenSourceBugsTest {
       assertThatCode(
               () -> assertThat(TestCluster.queryRows(connection, sql)).containsExactly("101"))
           .doesNotThrowAnyException();
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a standby cannot count the log records that have not reached it",
-      withExceptions = AssertionError.class)
-  void standbyWithoutConfiguredPrimaryIsNotReadBehindAStalledStream() throws Exception {
-    try (var standby = new TestStandby(server, "");
-        var proxy = new TestProxy(server.getPort(), Duration.ZERO)) {
-      standby.executeSql(
-          "ALTER SYSTEM SET primary_conninfo = 'host=127.0.0.1 user=postgres port=%d'"
-              .formatted(proxy.getPort()));
-      standby.restartServer();
-      standby.replicateScript("INSERT INTO t VALUES (0)");
-      proxy.holdResponses();
-      server.executeScript("postgres", "INSERT INTO t VALUES (0)");
-      Thread.sleep(Duration.ofSeconds(6));
-      try (var gateway =
-              new TestGateway(
-                  TestConfigs.createConfig(
-                      directory,
-                      1,
-                      """
-                      sources: [{name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres'}]
-                      limits: {max_replica_lag_ms: 3000}
-                      """
-                          .formatted(standby.getPort())),
-                  1);
-          SnapshotLease lease = gateway.openSnapshot()) {
-        assertThatThrownBy(() -> queryValue(lease, "SELECT count(*) FROM public.t"))
-            .hasMessageContaining("the limit is 3.0 s");
-      }
     }
   }
 

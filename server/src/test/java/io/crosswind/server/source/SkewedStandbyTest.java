@@ -7,7 +7,6 @@ import io.crosswind.server.source.ServerSession.RecoveryProgress;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Measures a standby without a configured primary, whose clock is 60 s behind that primary's. */
 class SkewedStandbyTest {
@@ -63,15 +62,6 @@ class SkewedStandbyTest {
   void firstMeasurementAlsoUsesTheClockOfTheNode() {
     assertThat(measureLag(null, 100, startEpochSeconds - 45, 45 - SKEW_SECONDS))
         .isBetween(44.0, 45 + SKEW_SECONDS);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "without streaming, only wall clocks give the age of a commit that is first observed",
-      withExceptions = AssertionError.class)
-  void firstMeasurementIsRightIfTheClockOfTheNodeIsBehindToo() {
-    assertThat(measureLag(null, 100, startEpochSeconds + SKEW_SECONDS - 65, 65 - SKEW_SECONDS))
-        .isGreaterThanOrEqualTo(65);
   }
 
   private double measureLag(

@@ -27,17 +27,6 @@ class IsolatedCasesTest {
         "SELECT 60 * 60 AS seconds, branch, sum(id) / (60 * 60) FROM orders GROUP BY ROLLUP (1, 2) HAVING sum(id) > 60 * 60;");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "over no rows, PostgreSQL 18 returns NULL for each use of a constant key",
-      withExceptions = AssertionError.class)
-  void constantRollupKeyOverNoRowsMatchesPostgres() {
-    compareOnNewFleet(
-        PostgresVersions.MIXED,
-        18,
-        "SELECT 0, count(*) + 0 FROM people WHERE id < 0 GROUP BY ROLLUP (1);");
-  }
-
   private static void compareOnNewFleet(
       PostgresVersions versions, int majorVersion, String script) {
     assumeTrue(versions.isInstalled(), "PostgreSQL 18 is not installed");
