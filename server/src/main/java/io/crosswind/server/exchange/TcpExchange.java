@@ -172,6 +172,7 @@ public final class TcpExchange implements Exchange, AutoCloseable {
       String node, Object request, Class<R> type, Duration timeout) {
     CompletableFuture<R> result =
         isLocal(node) ? callLocally(request, type) : callRemotely(node, request, type);
+    // A successful response also passes through the executor of exceptionallyAsync.
     return Timeouts.failOnTimeout(result, timeout)
         .exceptionallyAsync(
             failure -> {
@@ -182,7 +183,7 @@ public final class TcpExchange implements Exchange, AutoCloseable {
                       : QueryError.fromThrowable(failure),
                   failure);
             },
-            Thread::startVirtualThread);
+            chooseExecutor(request.getClass()));
   }
 
   @Override

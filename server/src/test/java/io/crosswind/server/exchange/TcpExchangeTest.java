@@ -28,6 +28,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -47,6 +48,8 @@ class TcpExchangeTest {
   }
 
   record Numbered(int number, byte[] bytes) {}
+
+  record UrgentPing() implements Exchange.UrgentRequest {}
 
   @TempDir Path directory;
   private final List<TcpExchange> exchanges = new ArrayList<>();
@@ -96,6 +99,33 @@ class TcpExchangeTest {
           .isInstanceOfSatisfying(
               QueryException.class,
               failure -> assertThat(failure.getError()).isEqualTo(QueryError.of("22023", "bad")));
+    }
+  }
+
+  @Test
+  void completesAnUrgentCallOnAPlatformThread() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 2, "sources: []");
+    TcpExchange caller = startExchange(config, "n0");
+    var responsePermits = new Semaphore(0);
+    for (TcpExchange exchange : List.of(caller, startExchange(config, "n1"))) {
+      exchange.registerCallHandler(
+          UrgentPing.class,
+          (_, _) -> {
+            responsePermits.acquireUninterruptibly();
+            return true;
+          });
+    }
+    await().atMost(TIMEOUT).until(() -> caller.isReachable("n1"));
+
+    for (String node : List.of("n0", "n1")) {
+      CompletableFuture<String> threadName =
+          caller
+              .call(node, new UrgentPing(), Boolean.class, TIMEOUT)
+              .thenApply(_ -> Thread.currentThread().getName());
+      responsePermits.release();
+
+      await().atMost(TIMEOUT).until(threadName::isDone);
+      assertThat(threadName.join()).as(node).startsWith("urgent-call-");
     }
   }
 
