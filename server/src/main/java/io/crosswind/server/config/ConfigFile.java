@@ -31,6 +31,11 @@ public record ConfigFile(Path path, YamlValue root, boolean hasMarkers) {
     return BEGIN_MARKER + "\n" + yaml + END_MARKER + "\n";
   }
 
+  /** Returns false for {@code text} that a copy in progress has yet to complete. */
+  public static boolean containsEndMarker(String text) {
+    return text.contains(END_MARKER);
+  }
+
   /** See {@link #parseText}. */
   public static ConfigFile readFile(Path path) {
     return parseText(path, YamlValue.readText(path));

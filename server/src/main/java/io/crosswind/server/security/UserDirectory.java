@@ -1,5 +1,6 @@
 package io.crosswind.server.security;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -32,6 +33,8 @@ final class UserDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(UserDirectory.class);
 
   private static final Duration RELOAD_RETRY_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration COPY_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration COPY_POLL_INTERVAL = Duration.ofMillis(5);
 
   private final @Nullable Path file;
   private final Supplier<Set<String>> sourceNames;
@@ -212,16 +215,14 @@ final class UserDirectory {
   }
 
   private void reloadIfChanged(Path usersFile) {
-    String currentVersion = readFileVersion(usersFile);
     // A change of the owner or mode makes a file readable without changing its version.
-    if (currentVersion.equals(fileVersion)
+    if (readFileVersion(usersFile).equals(fileVersion)
         && (loadError.isEmpty() || System.nanoTime() - nextRetryNanos < 0)) {
       return;
     }
-    fileVersion = currentVersion;
     String text = "";
     try {
-      text = YamlValue.readText(usersFile);
+      text = readCompleteText(usersFile, loadError.isEmpty() ? COPY_TIMEOUT : Duration.ZERO);
       ConfigFile contents = ConfigFile.parseText(usersFile, text);
       if (!text.equals(validText)) {
         contents.checkMarkers();
@@ -246,6 +247,30 @@ final class UserDirectory {
                 : "Keeping the previous users, less what the file revokes",
             loadError);
       }
+    }
+  }
+
+  /**
+   * Sets {@link #fileVersion} and returns the file's text. {@code cp} empties a file before it
+   * writes it, and editors rename it first, so an incomplete file is read again until {@code
+   * timeout}.
+   */
+  private String readCompleteText(Path usersFile, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      boolean isLastAttempt = System.nanoTime() - deadlineNanos >= 0;
+      fileVersion = readFileVersion(usersFile);
+      try {
+        String text = YamlValue.readText(usersFile);
+        if (isLastAttempt || text.equals(validText) || ConfigFile.containsEndMarker(text)) {
+          return text;
+        }
+      } catch (ConfigException failure) {
+        if (isLastAttempt) {
+          throw failure;
+        }
+      }
+      Uninterruptibles.sleepUninterruptibly(COPY_POLL_INTERVAL);
     }
   }
 

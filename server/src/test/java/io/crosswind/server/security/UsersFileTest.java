@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Futures;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.config.ConfigException;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -209,6 +211,27 @@ class UsersFileTest {
             failure -> assertThat(failure.getError().sqlState()).isEqualTo("57P03"));
     Files.writeString(file, validText);
     assertThat(users.findAccount("a")).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"# BEGIN", "- name: \"kept\"", "  grants:"})
+  void waitsForACopyInProgress(String firstMissingText) throws IOException {
+    writeUser(new User("removed", false, List.of()));
+    Path file = writeUser(new User("kept", false, List.of(Grant.parse("orders"))));
+    var users = new UserDirectory(file, Set::of);
+    UsersFile.updateAccounts(file, accounts -> accounts.users().remove("removed"));
+    String text = Files.readString(file);
+    Files.writeString(file, text.substring(0, text.indexOf(firstMissingText)));
+
+    var lookup = new FutureTask<>(() -> users.getUser("kept"));
+    Thread thread = Thread.ofPlatform().start(lookup);
+    while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+      Thread.onSpinWait();
+    }
+    Files.writeString(file, text);
+
+    assertThat(Futures.getUnchecked(lookup).grants()).containsExactly(Grant.parse("orders"));
+    assertThat(users.findAccount("removed")).isEmpty();
   }
 
   @Test
