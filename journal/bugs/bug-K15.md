@@ -20,6 +20,7 @@ missed a copy, still admitted a removed user.
 - A file without a readable entry may have removed anyone, so the node refuses everyone with 57P03 and reports itself unhealthy.
 - If two files differ and neither is known to replace the other, both nodes apply the intersection.
 - After a start, logins wait until a call to each live peer has ended. A peer that is silent for the first 3 s counts as down.
+  Queries of sources also wait for the first quorum, and lookups for a copy in progress ([review](../review-recovery-limits.md)).
 
 **Limits.** A node cannot apply a revocation that neither it nor a reachable peer has read.
 

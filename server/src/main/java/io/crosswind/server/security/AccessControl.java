@@ -23,11 +23,13 @@ import org.jspecify.annotations.Nullable;
 /** Decides what a client may do, and writes each decision to the audit log. */
 public final class AccessControl {
   private static final int COMPARISON_TIMEOUT_SECONDS = 15;
+  private static final int QUORUM_TIMEOUT_SECONDS = 5;
 
   private final UserDirectory users;
   private final AuditLog auditLog;
-  private volatile CompletableFuture<Void> firstComparison =
-      CompletableFuture.completedFuture(null);
+  private volatile UsersComparison.FirstComparison firstComparison =
+      new UsersComparison.FirstComparison(
+          CompletableFuture.completedFuture(null), CompletableFuture.completedFuture(null));
 
   /** {@code usersFile} is null for no authentication. Throws ConfigException. */
   public AccessControl(
@@ -42,7 +44,8 @@ public final class AccessControl {
 
   /** Applies the revocations of other nodes' newer users files. Requires a users file. */
   public PeriodicTask startUsersComparison(Exchange exchange, Membership membership) {
-    firstComparison = new CompletableFuture<>();
+    firstComparison =
+        new UsersComparison.FirstComparison(new CompletableFuture<>(), new CompletableFuture<>());
     return UsersComparison.startTask(users, exchange, membership, firstComparison);
   }
 
@@ -55,7 +58,10 @@ public final class AccessControl {
    * a start it waits for the live peers, whose users files may have removed that user.
    */
   public Client createClient(String userName, String protocol, String address) {
-    awaitFirstComparison();
+    awaitComparison(
+        firstComparison.liveNodes(),
+        COMPARISON_TIMEOUT_SECONDS,
+        "this node has not yet compared its users file with those of the other nodes");
     return new Client(
         userName,
         protocol,
@@ -63,16 +69,23 @@ public final class AccessControl {
         users.findAccount(userName).map(account -> account.user().accountId()).orElse(""));
   }
 
-  private void awaitFirstComparison() {
+  /**
+   * Call it before checking the grants of a query that reads a source. Otherwise a node that starts
+   * without its peers would accept the query with revoked grants, and run it once it reaches them.
+   */
+  public void awaitClusterComparison() {
+    awaitComparison(
+        firstComparison.cluster(),
+        QUORUM_TIMEOUT_SECONDS,
+        "this node has had no quorum since its start, so its users file may be outdated");
+  }
+
+  private static void awaitComparison(
+      CompletableFuture<Void> comparison, int timeoutSeconds, String timeoutMessage) {
     try {
-      Uninterruptibles.getUninterruptibly(
-          firstComparison, COMPARISON_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      Uninterruptibles.getUninterruptibly(comparison, timeoutSeconds, TimeUnit.SECONDS);
     } catch (ExecutionException | TimeoutException failure) {
-      throw new QueryException(
-          QueryError.of(
-              SqlState.CANNOT_CONNECT_NOW,
-              "this node has not yet compared its users file with those of the other nodes"),
-          failure);
+      throw new QueryException(QueryError.of(SqlState.CANNOT_CONNECT_NOW, timeoutMessage), failure);
     }
   }
 

@@ -33,6 +33,15 @@ final class UsersComparison {
    */
   record Response(boolean isOutdated, List<AccountLimit> limits, String fileDigest) {}
 
+  /**
+   * The progress of the comparisons after this node's start.
+   *
+   * @param liveNodes completes once a call to each live peer has ended
+   * @param cluster completes once that holds while a leader is known, so that this node is not
+   *     merely cut off from its peers
+   */
+  record FirstComparison(CompletableFuture<Void> liveNodes, CompletableFuture<Void> cluster) {}
+
   private record SentRequest(long peerIncarnation, Request request) {}
 
   private final UserDirectory users;
@@ -46,25 +55,24 @@ final class UsersComparison {
   private final Set<String> calledNodes = ConcurrentHashMap.newKeySet();
 
   private final long startNanos = System.nanoTime();
-  private final CompletableFuture<Void> firstComparison;
+  private final FirstComparison firstComparison;
 
   private UsersComparison(
       UserDirectory users,
       Exchange exchange,
       Membership membership,
-      CompletableFuture<Void> firstComparison) {
+      FirstComparison firstComparison) {
     this.firstComparison = firstComparison;
     this.users = users;
     this.exchange = exchange;
     this.membership = membership;
   }
 
-  /** Completes {@code firstComparison} once a call to each live peer has ended. */
   static PeriodicTask startTask(
       UserDirectory users,
       Exchange exchange,
       Membership membership,
-      CompletableFuture<Void> firstComparison) {
+      FirstComparison firstComparison) {
     var comparison = new UsersComparison(users, exchange, membership, firstComparison);
     exchange.registerCallHandler(Request.class, comparison::handleRequest);
     return new PeriodicTask("users-comparison", CHECK_INTERVAL, comparison::sendRequests);
@@ -109,14 +117,21 @@ final class UsersComparison {
   }
 
   private void updateFirstComparison(List<String> nodes) {
+    if (firstComparison.cluster().isDone()) {
+      return;
+    }
+    // The leader is read first, because the nodes that a leader shows to be alive must count.
+    boolean hasLeader = membership.findLeader().isPresent();
     boolean hasDiscoveryEnded = System.nanoTime() - startNanos > DISCOVERY_TIMEOUT.toNanos();
-    if (!firstComparison.isDone()
-        && nodes.stream()
-            .allMatch(node ->
-                node.equals(membership.getLocalNode())
-                    || calledNodes.contains(node)
-                    || (hasDiscoveryEnded && !membership.isAlive(node)))) {
-      firstComparison.complete(null);
+    List<String> remainingNodes =
+        nodes.stream()
+            .filter(node -> !node.equals(membership.getLocalNode()) && !calledNodes.contains(node))
+            .toList();
+    if (remainingNodes.stream().allMatch(node -> hasDiscoveryEnded && !membership.isAlive(node))) {
+      firstComparison.liveNodes().complete(null);
+      if (hasLeader || remainingNodes.isEmpty()) {
+        firstComparison.cluster().complete(null);
+      }
     }
   }
 }

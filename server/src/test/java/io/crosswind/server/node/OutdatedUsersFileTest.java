@@ -2,6 +2,7 @@ package io.crosswind.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.crosswind.server.security.Account;
@@ -72,6 +73,39 @@ class OutdatedUsersFileTest {
     await()
         .atMost(TIMEOUT)
         .untilAsserted(() -> assertThat(readTable("removed", "salaries")).isEqualTo("1"));
+  }
+
+  @Test
+  void authorizesNoQueryBetweenAStartAndTheFirstQuorum() throws Exception {
+    Path file = getUsersFile(0);
+    String originalText = Files.readString(file);
+    cluster.stopNode(0);
+    cluster.stopNode(1);
+    Files.writeString(file, originalText.replace("public.*", "public.customers"));
+    try {
+      cluster.startNode(1, text -> text + formatSecuritySection(1));
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(() ->
+              assertThatCode(() -> cluster.connect(1, "revoked").close())
+                  .doesNotThrowAnyException());
+
+      try (var connection = cluster.connect(1, "revoked")) {
+        assertThatThrownBy(() -> TestCluster.queryRows(connection, "TABLE salaries"))
+            .hasMessageContaining("its users file may be outdated");
+      } finally {
+        cluster.startNode(0, text -> text + formatSecuritySection(0));
+      }
+
+      assertThat(
+              await()
+                  .atMost(TIMEOUT)
+                  .until(() -> readTable("revoked", "salaries"), each -> !each.equals("57P03")))
+          .isEqualTo("42501");
+    } finally {
+      Files.writeString(file, originalText);
+      await().atMost(TIMEOUT).until(() -> readTable("revoked", "salaries").equals("1"));
+    }
   }
 
   @Test

@@ -374,6 +374,9 @@ final class RequestFactory {
 
   /** Checks the grants as they are now, and rewrites references to the catalog. */
   QueryRequest authorizeRequest(Client client, QueryRequest request) {
+    if (!request.query().tables().isEmpty()) {
+      accessControl.awaitClusterComparison();
+    }
     QueryRequest rewritten = rewriteCatalog(client, request);
     return new QueryRequest(
         request.origin(),
