@@ -140,3 +140,4 @@ Each file records one design decision: the problem, the options with their numbe
 - [Review of the tests that lost lines since 0.2.0](review-changed-tests.md)
 - [The manual of 0.3.0 against the promises of 0.2.0](review-promises.md)
 - [The SQL refusals and limits of 0.4.0](review-sql-limits.md)
+- [Recovery, users and configuration in 0.4.0: faults, and verdicts on the limits](review-recovery-limits.md)

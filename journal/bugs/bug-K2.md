@@ -10,6 +10,6 @@
 
 **Not fixable.** If a majority loses an entry, there may be no copy left. If one voter is restored while the only other holder is down, the two live voters have exactly the files and messages of a run in which the entry never existed. They must elect a leader in that run, since three voters survive the loss of one.
 
-**Test.** `LogRecoveryTest.prefersTheNewestLogAfterAllVotersRestartWithOneOldDisk`. `LogRecoveryTest.keepsAQueryIfOneVoterIsRolledBackWhileItsOtherHolderIsDown` shows what remains.
+**Test.** `LogRecoveryTest.prefersTheNewestLogAfterAllVotersRestartWithOneOldDisk`.
 
 **Cost.** The first election after a restart can be later.

@@ -10,6 +10,6 @@
 
 **Not fixable.** Any number of copies can be lost before a repair has read one.
 
-**Test.** `ReplicatedResultStoreTest.replacesACopyThatAReadHasFoundDamaged`. `ReplicatedResultStoreTest.keepsAResultWhoseHoldersLoseTheirDisksTogether` shows what remains.
+**Test.** `ReplicatedResultStoreTest.replacesACopyThatAReadHasFoundDamaged`. `ReplicatedResultStoreTest.reportsTheLossOfAResultWhoseHoldersLoseTheirDisksTogether` shows what remains.
 
 **Cost.** None.

@@ -25,6 +25,6 @@ results' retention.
 **Test.** `UpgradeTest.checksAResultOfEarlierReleaseByTheTablesThatItRead`, `refusesAResultOfEarlierReleaseWhoseTableIsOnlyBelowAnotherGrantedView`,
 `refusesAResultOfEarlierReleaseWhoseViewThatReleaseReplaced` (access-40) and `servesAResultOfEarlierReleaseWhoseGrantedViewReadsOtherTablesNow`, which failed without the fixes.
 So did `refusesAResultOfEarlierReleaseWhoseDroppedViewJoinedARevokedSourceView` and `checksAResultOfEarlierReleaseByTheOutermostSourceViewOfItsStages`.
-`servesAResultOfEarlierReleaseAfterItsSavedViewIsDropped` and `...IsReplaced` show the limit, and are expected to fail.
+`requiresAnAdministratorForAnOldResultAfterItsSavedViewIsDropped` and `...IsReplaced` show the limit.
 
 **Cost.** Each read of such a result searches its stages for the catalog's tables. Not measured.

@@ -16,7 +16,7 @@ A leader whose voters differ from the configured ones ranks last if most configu
 
 ## Open: the old configuration file is restored too
 
-The two nodes then have exactly the files and messages of a cluster of three with one voter down, which must elect a leader. No fix can prevent their second log. `keepsAQueryIfTwoOfFiveVotersAreRestoredWithTheirOldConfiguration` shows it.
+The two nodes then have exactly the files and messages of a cluster of three with one voter down, which must elect a leader. No fix can prevent their second log.
 
 Backups of 0.2.0 get another log ID, so the majority's log survives and the two nodes lose theirs. Later backups have the majority's log ID. If their term is higher, Raft overwrites the intact logs, as `keepsTheLogOfAnIntactVoterIfTwoBackupsRanWithTheirOldConfiguration` shows.
 

@@ -8,4 +8,4 @@
 
 **Open.** No fix was tried, because both candidates widen access. The check of the stages' tables cannot see a revoked configured view that reads no source, so using it after 22P02 would serve results that are rightly refused now. Accepting the tables below any granted view would serve a result that read them directly, under a grant that has been revoked.
 
-**Test.** `UpgradeTest.servesAResultOfEarlierReleaseAfterItsEnumLabelIsRenamed` and `servesAResultOfEarlierReleaseWithAGrantedViewAfterAColumnIsRenamed` are expected to fail.
+**Test.** `UpgradeTest.requiresAnAdministratorForAnOldResultAfterItsEnumLabelIsRenamed` and `requiresAnAdministratorForAnOldResultWithAGrantedViewAfterAColumnIsRenamed` show the limit.

@@ -12,6 +12,6 @@
 
 **Not fixable.** If the backup is restored before that first election, no copy has an ID. A longer log of the same term then looks like the newest copy of the same log, and after a compaction no common entry is left to compare. 0.2.0 elects it too.
 
-**Test.** `LogRecoveryTest.discardsALongerLogFromBeforeAReset`, `replacesABackupWithoutALogIdFromBeforeAReset` and, for availability, `formsAQuorumWithAVoterThatMissedTheFirstElectionAfterAnUpgrade`. `keepsAQueryIfABackupFromBeforeAResetIsRestoredBeforeTheUpgrade` is expected to fail.
+**Test.** `LogRecoveryTest.discardsALongerLogFromBeforeAReset`, `replacesABackupWithoutALogIdFromBeforeAReset` and, for availability, `formsAQuorumWithAVoterThatMissedTheFirstElectionAfterAnUpgrade`.
 
 **Cost.** A new file, `query-log/log-id`. A voter that starts late in an upgrade copies the log again, and leaves its old copy in `query-log.damaged/`.

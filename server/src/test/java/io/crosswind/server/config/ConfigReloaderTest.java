@@ -12,7 +12,6 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConfigReloaderTest {
   private static final String TEXT =
@@ -86,16 +85,6 @@ class ConfigReloaderTest {
 
       assertThat(new ConfigReloader(file, "a").getConfig().views()).hasSize(2);
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "without markers, the prefix equals a complete file",
-      withExceptions = AssertionError.class)
-  void refusesATruncatedFileWithoutMarkersAtStartup() throws IOException {
-    Files.writeString(file, TEXT.substring(0, TEXT.indexOf("    WHERE")));
-
-    assertThatThrownBy(() -> new ConfigReloader(file, "a")).isInstanceOf(ConfigException.class);
   }
 
   @Test

@@ -20,7 +20,11 @@ import io.crosswind.server.postgres.TestPostgres;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryState;
 import io.crosswind.server.security.AccessControl;
+import io.crosswind.server.security.Account;
 import io.crosswind.server.security.Client;
+import io.crosswind.server.security.ScramVerifier;
+import io.crosswind.server.security.User;
+import io.crosswind.server.security.UsersFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -383,44 +387,33 @@ class UpgradeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "0.2.0 did not record that the query read its tables through a granted view",
-      withExceptions = AssertionError.class)
-  void servesAResultOfEarlierReleaseAfterItsSavedViewIsDropped() throws Exception {
-    assertResultSurvivesViewChange("DROP VIEW gold_count");
+  void requiresAnAdministratorForAnOldResultAfterItsSavedViewIsDropped() throws Exception {
+    assertRefusalAfterViewChange("DROP VIEW gold_count");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "0.2.0 did not record that the query read its tables through a granted view",
-      withExceptions = AssertionError.class)
-  void servesAResultOfEarlierReleaseAfterItsSavedViewIsReplaced() throws Exception {
-    assertResultSurvivesViewChange(
+  void requiresAnAdministratorForAnOldResultAfterItsSavedViewIsReplaced() throws Exception {
+    assertRefusalAfterViewChange(
         "CREATE OR REPLACE VIEW gold_count AS SELECT count(*) + 1 AS total FROM gold_orders");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the grants are derived from the query's text, which no longer parses",
-      withExceptions = AssertionError.class)
-  void servesAResultOfEarlierReleaseAfterItsEnumLabelIsRenamed() throws Exception {
-    assertResultSurvivesSourceChange(
+  void requiresAnAdministratorForAnOldResultAfterItsEnumLabelIsRenamed() throws Exception {
+    assertRefusalAfterSourceChange(
         "SELECT id FROM crm.notes WHERE status = 'sent'",
         "ALTER TYPE status RENAME VALUE 'sent' TO 'shipped'");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "0.2.0 did not record that the query read its tables through a granted view",
-      withExceptions = AssertionError.class)
-  void servesAResultOfEarlierReleaseWithAGrantedViewAfterAColumnIsRenamed() throws Exception {
-    assertResultSurvivesSourceChange(
+  void requiresAnAdministratorForAnOldResultWithAGrantedViewAfterAColumnIsRenamed()
+      throws Exception {
+    assertRefusalAfterSourceChange(
         "SELECT count(note) FROM gold_orders, crm.notes",
         "ALTER TABLE notes RENAME note TO remark");
   }
 
   /** {@code sourceDdl} must make the analysis of {@code sql} fail. */
-  private static void assertResultSurvivesSourceChange(String sql, String sourceDdl)
+  private static void assertRefusalAfterSourceChange(String sql, String sourceDdl)
       throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(1)) {
       cluster
@@ -449,12 +442,13 @@ class UpgradeTest {
                 () -> client.postSql(sql).body(),
                 body -> body.contains("22P02") || body.contains("42703"));
 
-        assertThat(client.getPath(path).parseJson()).isEqualTo(expectedPage);
+        assertThat(client.getPath(path).body()).containsAnyOf("42501", "22P02");
+        assertThat(readAsAdministrator(cluster, path)).isEqualTo(expectedPage);
       }
     }
   }
 
-  private static void assertResultSurvivesViewChange(String viewChangeSql) throws Exception {
+  private static void assertRefusalAfterViewChange(String viewChangeSql) throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(1)) {
       Path usersFile = upgradeWithUsers(cluster, text -> text);
       cluster.waitUntilReady(0);
@@ -476,8 +470,21 @@ class UpgradeTest {
 
         statement.execute(viewChangeSql);
 
-        assertThat(client.getPath(path).parseJson()).isEqualTo(expectedPage);
+        assertThat(client.getPath(path).body()).contains("42501");
+        assertThat(readAsAdministrator(cluster, path)).isEqualTo(expectedPage);
       }
+    }
+  }
+
+  private static JsonNode readAsAdministrator(TestCluster cluster, String path) throws Exception {
+    var account =
+        new Account(
+            new User("admin", true, List.of()), ScramVerifier.fromPassword(TestCluster.PASSWORD));
+    UsersFile.updateAccounts(
+        cluster.getDirectory().resolve("users.yaml"),
+        accounts -> accounts.users().put("admin", account));
+    try (var client = new ApiClient(cluster, 0, "admin", TestCluster.PASSWORD)) {
+      return client.getPath(path).parseJson();
     }
   }
 

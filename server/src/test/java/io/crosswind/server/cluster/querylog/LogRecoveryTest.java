@@ -35,6 +35,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import jdk.jfr.consumer.RecordingStream;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -219,15 +220,6 @@ class LogRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no file of the two restored voters shows that voters were added",
-      withExceptions = AssertionError.class)
-  void keepsAQueryIfTwoOfFiveVotersAreRestoredWithTheirOldConfiguration() throws IOException {
-    startRestoredVotersWithOldConfig(addVotersAndRestoreTwoBackups(/* isUpgraded= */ false));
-    assertSaved("acknowledged", "n0", "n1");
-  }
-
-  @Test
   void keepsTheLogOfAnIntactVoterIfTwoBackupsRanWithTheirOldConfiguration() throws IOException {
     ClusterConfig config = addVotersAndRestoreTwoBackups(/* isUpgraded= */ false);
     startRestoredVotersWithOldConfig(config);
@@ -296,6 +288,36 @@ class LogRecoveryTest {
 
     assertSaved("acknowledged", VOTERS);
     saveQuery("n2", "later", "SELECT 1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Ratis refuses a candidate that its own configuration does not list",
+      withExceptions = ConditionTimeoutException.class)
+  void electsAVoterThatWasAddedWhileTheOtherLiveVoterWasDown() throws IOException {
+    startThreeOfFiveVoters();
+    stopNodes("n2");
+    Path file = directory.resolve("crosswind.yaml");
+    ClusterConfig config =
+        ConfigLoader.loadConfig(
+            Files.writeString(file, Files.readString(file).replaceFirst("(n1.*)true", "$1false")));
+    cluster.updateConfig(ClusterTest.selectNodes(config, config.nodes().subList(0, 4)));
+    startNodes("n3");
+    Set<String> voters = Set.of("n0", "n2", "n3");
+    assertThatNoException()
+        .isThrownBy(() ->
+            waitUntil(() ->
+                getMembership("n3")
+                    .findStatus("n3")
+                    .orElseThrow()
+                    .role()
+                    .activeVoters()
+                    .equals(voters)));
+    stopNodes("n0", "n1");
+
+    startNodes("n2");
+
+    await().atMost(Duration.ofSeconds(8)).until(cluster.getLog("n2")::hasQuorum);
   }
 
   @Test
@@ -421,18 +443,6 @@ class LogRecoveryTest {
     startNodes("n1", "n2");
     assertSaved("acknowledged", "n1", "n2");
     assertSaved("upgraded", "n1", "n2");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "no copy has a log ID, so the backup counts as the newest copy of the same log",
-      withExceptions = AssertionError.class)
-  void keepsAQueryIfABackupFromBeforeAResetIsRestoredBeforeTheUpgrade() throws IOException {
-    resetLogWithoutId(3);
-    restoreBackups("n0");
-
-    startNodes(VOTERS);
-    assertSaved("acknowledged", VOTERS);
   }
 
   @Test
@@ -890,43 +900,6 @@ class LogRecoveryTest {
     assertThat(cluster.getNode("n3").cluster().getViewStore().readLatestSnapshot().views())
         .extracting(SavedView::name)
         .containsExactly("new");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the two live voters cannot tell that the entry ever existed",
-      withExceptions = AssertionError.class)
-  void keepsAQueryIfOneVoterIsRolledBackWhileItsOtherHolderIsDown() throws IOException {
-    startCluster(3);
-    saveOnAllVoters("first");
-    createBackups("n1");
-    stopNodes("n0");
-    saveQuery("n2", "acknowledged", "SELECT 1");
-    stopNodes("n1", "n2");
-    restoreBackups("n1");
-
-    startNodes("n0", "n1");
-    assertSaved("acknowledged", "n0", "n1");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only the erased disks had the entry",
-      withExceptions = AssertionError.class)
-  void keepsAQueryIfMostVotersLoseTheirDisks() throws IOException {
-    startCluster(3);
-    saveOnAllVoters("first");
-    stopNodes("n0");
-    saveQuery("n2", "acknowledged", "SELECT 1");
-    stopNodes("n1", "n2");
-    cluster.eraseDisk("n1");
-    cluster.eraseDisk("n2");
-
-    replaceDirectory(
-        directory.resolve("n0", "query-log"),
-        Files.createDirectories(directory.resolve("n1")).resolve("query-log"));
-    startNodes("n0", "n1");
-    assertSaved("acknowledged", "n0", "n1");
   }
 
   @Test

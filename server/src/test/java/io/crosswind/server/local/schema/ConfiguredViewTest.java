@@ -290,12 +290,6 @@ class ConfiguredViewTest {
   }
 
   @Test
-  @ExpectedToFail(value = "no earlier binding is recorded", withExceptions = AssertionError.class)
-  void comparisonOfWholeRowsNeverLosesAColumn() {
-    checkFailureAfterMigration("SELECT count(DISTINCT o.*) FROM orders o");
-  }
-
-  @Test
   void wildcardOfOneColumnNeverBindsToAnotherColumn() {
     try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
       database.installCatalog(
