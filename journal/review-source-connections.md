@@ -12,6 +12,7 @@ every 50 ms. Each server had `max_connections = 100`.
 | Under a role's `CONNECTION LIMIT 30`, two of 12 databases got no worker, and their queries failed with 53300 after 22 s | The default budget stays within the limit of a common role | `SharedServerTest.defaultBudgetStaysWithinTheConnectionLimitOfACommonRole` |
 | Nothing tested that a guard's `XC001` stays internal | A test with an exhausted retry budget on a fake clock | `FailedGuardTest` |
 | The test of a refused session took any unreachable source as refused. Of sessions that start together, one too many can be admitted until its next reading. | It waits for the refusal | `SharedServerTest.refusesTheDatabasesBeyondTheBudgetUntilItIsRaised` |
+| The test of borrowing once took 90 s of its 90 s timeout. If a busy machine looks far, its statements share workers. | They declare their real duration | `SharedServerTest.busyDatabaseBorrowsConnectionsAndSharesThemWithTheNext` |
 
 For the first fault, keeping `max_connections` as a limit for each source would have changed nothing for old files. It was not chosen, because
 the manual has always said "for each server", and an operator could then not state a total. Raising the limit to 3 for each source would give

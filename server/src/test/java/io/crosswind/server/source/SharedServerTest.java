@@ -1,19 +1,23 @@
 package io.crosswind.server.source;
 
 import static io.crosswind.server.postgres.TestPostgres.waitUntil;
+import static io.crosswind.server.source.TestGateway.executeStatement;
 import static io.crosswind.server.source.TestGateway.getError;
 import static io.crosswind.server.source.TestGateway.queryValue;
 import static io.crosswind.server.source.TestGateway.startTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.catalog.CheckReport;
 import io.crosswind.server.catalog.SourceChecker;
+import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.local.process.PostgresInstallation;
 import io.crosswind.server.postgres.TestPostgres;
 import io.crosswind.server.postgres.TestStandby;
+import io.crosswind.server.scheduling.SlotScheduler;
 import io.crosswind.server.source.postgresql.PostgresDriver;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -296,12 +300,25 @@ class SharedServerTest {
 
   private static List<CompletableFuture<Boolean>> startClients(
       TestGateway gateway, String source, CompletableFuture<Boolean> isDone) {
+    // If a busy machine looks far, much shorter statements would share workers and borrow none.
+    var statement =
+        new SourceStatement(
+            "SELECT 1 FROM pg_sleep(0.1)",
+            List.of(),
+            List.of(),
+            -1,
+            SessionSettings.createDefault("UTC"),
+            "user",
+            "query",
+            SlotScheduler.MAX_SHORT_IDLE_SECONDS,
+            0,
+            600_000);
     return IntStream.range(0, 12)
         .mapToObj(_ ->
             startTask(() -> {
               while (!isDone.isDone()) {
                 try (SnapshotLease lease = gateway.gateway.openSnapshot(source, true)) {
-                  queryValue(lease, "SELECT 1 FROM pg_sleep(0.1)");
+                  executeStatement(lease, statement, new CancellationToken());
                 }
               }
               return true;
