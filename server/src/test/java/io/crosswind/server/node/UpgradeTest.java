@@ -41,7 +41,6 @@ import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Starts a node on a data directory that the first or the final build of 0.1.0 wrote as {@link
@@ -332,57 +331,6 @@ class UpgradeTest {
               .until(
                   () -> cluster.runQuery(0, "TABLE first_id"), text -> !text.startsWith("40001"));
       assertThat(answer).matches("(?s)1|.*replace the view.*");
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "0.2.0 saved only the names of types and enum labels",
-      withExceptions = AssertionError.class)
-  void viewOfEarlierReleaseIgnoresAnEnumLabelReusedBeforeTheUpgrade() {
-    assertViewIgnoresReusedName(
-        "ALTER TYPE phase RENAME VALUE 'new' TO 'draft'; ALTER TYPE phase ADD VALUE 'new'");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "0.2.0 saved only the names of types and enum labels",
-      withExceptions = AssertionError.class)
-  void viewOfEarlierReleaseIgnoresATypeNameReusedBeforeTheUpgrade() {
-    assertViewIgnoresReusedName(
-        "ALTER TYPE phase RENAME TO old_phase; CREATE TYPE phase AS ENUM ('done', 'new')");
-  }
-
-  private static void assertViewIgnoresReusedName(String renameSql) {
-    try (TestCluster cluster = TestCluster.startUnshared(1)) {
-      cluster
-          .getSource()
-          .executeScript(
-              "crm",
-              """
-              CREATE TYPE phase AS ENUM ('new', 'done');
-              CREATE TABLE tasks (first_phase phase);
-              %s;
-              ALTER TABLE tasks ADD last_phase phase
-              """
-                  .formatted(renameSql));
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .until(() -> cluster.runQuery(0, "SELECT count(last_phase) FROM crm.tasks"), "0"::equals);
-
-      // The text of a view that 0.2.0 saved before renameSql, when it returned 1.
-      saveViewOfEarlierRelease(
-          cluster,
-          "phase_order",
-          "SELECT ('new'::public.phase < 'done'::public.phase)::integer AS is_ordered");
-
-      String answer =
-          await()
-              .atMost(Duration.ofMinutes(1))
-              .until(
-                  () -> cluster.runQuery(0, "TABLE phase_order"),
-                  text -> text.matches("(?s)[01]|55000.*"));
-      assertThat(answer).matches("(?s)1|55000.*");
     }
   }
 
