@@ -1,25 +1,18 @@
 package io.crosswind.server.analysis;
 
-import com.google.common.base.Splitter;
-import com.google.common.base.Utf8;
 import com.google.common.collect.Sets;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.query.BarrierSql;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,34 +38,13 @@ public final class ColumnBindingCheck {
   private static final int SETOP_UNION = 1;
   private static final long FIRST_USER_OID = 16_384;
   static final String INVALID_OBJECT_DEFINITION = "42P17";
-  private static final Set<String> CLAUSE_TERMINATORS =
-      Set.of(
-          "having",
-          "window",
-          "order",
-          "limit",
-          "offset",
-          "fetch",
-          "union",
-          "intersect",
-          "except",
-          "for",
-          ";");
-
-  private static final int DEBUG_LINE_BYTES = 78;
-
-  /** Matches a line break before a field with its value, or between two strings of a list. */
-  private static final Pattern TOKEN_BOUNDARY =
-      Pattern.compile("\n:\\w+\\s[^:]|(?<=\")\n\"[^\\s)]");
-
   private final String sql;
 
   /** Whether a grant names the view, or a view that reads it. */
   private final boolean isGranted;
 
   private final Predicate<String> isValidSql;
-  private final List<SqlToken> tokens;
-  private final Map<Integer, Integer> tokenIndexesByByteOffset = new HashMap<>();
+  private final QueryTokens tokens;
   private final Set<Integer> variableTokenIndexes = new HashSet<>();
 
   /**
@@ -107,14 +79,7 @@ public final class ColumnBindingCheck {
     this.isGranted = isGranted;
     this.sql = sql;
     this.isValidSql = isValidSql;
-    String terminatedSql = sql + "\n;";
-    tokens = SqlLexer.tokenizeSql(terminatedSql);
-    int byteOffset = 0;
-    for (int index = 0; index < tokens.size(); index++) {
-      int start = index == 0 ? 0 : tokens.get(index - 1).start();
-      byteOffset += Utf8.encodedLength(terminatedSql.substring(start, tokens.get(index).start()));
-      tokenIndexesByByteOffset.put(byteOffset, index);
-    }
+    tokens = new QueryTokens(sql);
   }
 
   /**
@@ -130,10 +95,11 @@ public final class ColumnBindingCheck {
         new ColumnBindingCheck(sql, isGrantedInput || BarrierSql.isBarrier(sql), isValidSql);
     // A barrier encloses the view's own query in one level.
     var grantedCheck = new GrantedViewCheck(check, isGrantedInput ? -1 : 1);
-    List<ScopedNode> nodes = listNodes(readDebugTree(nodeText));
+    List<ScopedNode> nodes = listNodes(DebugTreeReader.readDebugTree(nodeText));
     nodes.stream()
         .filter(scoped -> scoped.node().hasTag("VAR"))
-        .forEach(scoped -> check.variableTokenIndexes.add(check.findTokenIndex(scoped.node())));
+        .forEach(
+            scoped -> check.variableTokenIndexes.add(check.tokens.findTokenIndex(scoped.node())));
     for (ScopedNode scoped : nodes) {
       TreeNode node = scoped.node();
       switch (node.tag()) {
@@ -152,33 +118,6 @@ public final class ColumnBindingCheck {
       if (check.isGranted) {
         grantedCheck.checkNode(node, scoped.level());
       }
-    }
-  }
-
-  /**
-   * PostgreSQL wraps {@code nodeText} by replacing a space, or inside a token that fills a line.
-   * Throws 42P17 if the unwrapped text is no tree.
-   */
-  private static TreeNode readDebugTree(String nodeText) {
-    var text = new StringBuilder();
-    Matcher tokenBoundary = TOKEN_BOUNDARY.matcher(nodeText).useTransparentBounds(true);
-    int lineEnd = -1;
-    for (String line : Splitter.on('\n').split(nodeText)) {
-      lineEnd += line.length() + 1;
-      boolean endsInsideToken =
-          line.lastIndexOf(' ') <= 0
-              && Utf8.encodedLength(line) >= DEBUG_LINE_BYTES
-              && !tokenBoundary.region(lineEnd, nodeText.length()).lookingAt();
-      text.append(line).append(endsInsideToken ? "" : " ");
-    }
-    try {
-      // TreeReader omits the field "location".
-      return (TreeNode)
-          new TreeReader(text.toString().replace(" :location ", " :offset ")).readTree();
-    } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
-      throw new QueryException(
-          INVALID_OBJECT_DEFINITION,
-          "its parse tree is unreadable; a configured view must shorten names that contain line breaks");
     }
   }
 
@@ -231,8 +170,8 @@ public final class ColumnBindingCheck {
     int index =
         entry.getInt("rtekind") == GROUP && levelCount > 0
             ? findGroupedReference(columnName, owner)
-            : findTokenIndex(variable);
-    if (index < 0 || isWildcard(index)) {
+            : tokens.findTokenIndex(variable);
+    if (index < 0 || tokens.isWildcard(index)) {
       return;
     }
     String name = tokens.get(index).value();
@@ -249,7 +188,7 @@ public final class ColumnBindingCheck {
       throw new QueryException(
           SqlState.UNDEFINED_COLUMN,
           "column \"%s\" does not exist; a configured view must write %s"
-              .formatted(tokens.get(findLastNamePart(index)).value(), replacement));
+              .formatted(tokens.get(tokens.findLastNamePart(index)).value(), replacement));
     }
     if (!isQualified && hasMutableScope(level, levelCount)) {
       throw new QueryException(
@@ -265,7 +204,7 @@ public final class ColumnBindingCheck {
    */
   private int findGroupedReference(String name, QueryLevel owner) {
     int depth = 0;
-    int start = owner.sublink() == null ? -1 : findTokenIndex(owner.sublink());
+    int start = owner.sublink() == null ? -1 : tokens.findTokenIndex(owner.sublink());
     for (int index = Math.max(start, 1); index < tokens.size() - 1; index++) {
       SqlToken token = tokens.get(index);
       depth += token.getDepthChange();
@@ -276,8 +215,8 @@ public final class ColumnBindingCheck {
           && token.isIdentifier()
           && token.value().equals(name)
           && !variableTokenIndexes.contains(index)
-          && !matchesAny(index - 1, ".", "as")
-          && !matchesAny(index + 1, ".", "(")) {
+          && !tokens.matchesAny(index - 1, ".", "as")
+          && !tokens.matchesAny(index + 1, ".", "(")) {
         return index;
       }
     }
@@ -461,13 +400,13 @@ public final class ColumnBindingCheck {
     List<Integer> allKeys = new ArrayList<>();
     for (int origin : listClauseSearchOrigins(level)) {
       if (level.query().hasField("sortClause")) {
-        sortKeys.addAll(listKeys(findClause(origin, 1, "order", "by")));
+        sortKeys.addAll(tokens.listKeys(tokens.findClause(origin, 1, "order", "by")));
       }
       if (level.query().isTrue("hasDistinctOn")) {
-        sortKeys.addAll(listKeys(findClause(origin, -1, "distinct", "on")));
+        sortKeys.addAll(tokens.listKeys(tokens.findClause(origin, -1, "distinct", "on")));
       }
       if (level.query().hasField("groupClause")) {
-        allKeys.addAll(listKeys(findClause(origin, 1, "group", "by")));
+        allKeys.addAll(tokens.listKeys(tokens.findClause(origin, 1, "group", "by")));
       }
     }
     allKeys.addAll(sortKeys);
@@ -479,7 +418,7 @@ public final class ColumnBindingCheck {
       if ((isSortKey || isKey(target, level, "groupClause"))
           && target.getInt("resno") > wildcardIndex
           && !target.isTrue("resjunk")
-          && !selectTokens(allKeys, position).isEmpty()) {
+          && !tokens.selectTokens(allKeys, position).isEmpty()) {
         throw new QueryException(
             INVALID_OBJECT_DEFINITION,
             "position %s depends on the columns of *; a configured view must name that key"
@@ -487,7 +426,7 @@ public final class ColumnBindingCheck {
       }
       String name = getColumnName(target.getNode("expr"), level);
       if (isSortKey
-          && !selectTokens(sortKeys, name).isEmpty()
+          && !tokens.selectTokens(sortKeys, name).isEmpty()
           && targets.stream().noneMatch(other -> name.equals(other.findString("resname")))) {
         throw new QueryException(
             SqlState.UNDEFINED_COLUMN,
@@ -512,9 +451,9 @@ public final class ColumnBindingCheck {
               .anyMatch(entry -> entry.getNode("eref").getStrings("colnames").contains(name))) {
         continue;
       }
-      for (List<Integer> keys : listClauseKeys("group", "by")) {
+      for (List<Integer> keys : tokens.listClauseKeys("group", "by")) {
         var variant = new StringBuilder(sql);
-        selectTokens(keys, name).reversed().stream()
+        tokens.selectTokens(keys, name).reversed().stream()
             .filter(index -> !variableTokenIndexes.contains(index))
             .map(tokens::get)
             .forEachOrdered(token -> variant.replace(token.start(), token.end(), "(NULL::int)"));
@@ -538,10 +477,6 @@ public final class ColumnBindingCheck {
         .anyMatch(key -> key.getInt("tleSortGroupRef") == target.getInt("ressortgroupref"));
   }
 
-  private List<Integer> selectTokens(List<Integer> indexes, String value) {
-    return indexes.stream().filter(index -> tokens.get(index).value().equals(value)).toList();
-  }
-
   /**
    * Returns the index of a token whose nearest clauses belong to {@code level}, which has a mutable
    * wildcard. Returns every candidate if the wildcard has no location.
@@ -551,85 +486,21 @@ public final class ColumnBindingCheck {
       var branch = new QueryLevel(level.getEntry(1).getNode("subquery"), level);
       return listClauseSearchOrigins(branch).stream()
           .map(origin ->
-              branch.query().hasField("sortClause") ? findClause(origin, 1, "order", "by") : origin)
+              branch.query().hasField("sortClause")
+                  ? tokens.findClause(origin, 1, "order", "by")
+                  : origin)
           .filter(origin -> origin >= 0)
           .toList();
     }
     TreeNode value = getTargetValue(level, findMutableWildcard(level));
-    if (value.hasTag("VAR") && findTokenIndex(value) >= 0) {
-      return List.of(findTokenIndex(value));
+    if (value.hasTag("VAR") && tokens.findTokenIndex(value) >= 0) {
+      return List.of(tokens.findTokenIndex(value));
     }
     return IntStream.range(0, tokens.size())
-        .filter(index -> value.hasTag("VAR") ? matchesAny(index, "table") : isFieldWildcard(index))
+        .filter(index ->
+            value.hasTag("VAR") ? tokens.matchesAny(index, "table") : tokens.isFieldWildcard(index))
         .boxed()
         .toList();
-  }
-
-  /**
-   * Returns the index of {@code secondKeyword} in the nearest clause, or -1. Skips parentheses that
-   * do not contain the token {@code origin}.
-   *
-   * @param step 1 to search forward, -1 to search backward
-   */
-  private int findClause(int origin, int step, String firstKeyword, String secondKeyword) {
-    int depth = 0;
-    for (int index = origin + step; index > 0 && index < tokens.size(); index += step) {
-      depth = Math.max(0, depth + step * tokens.get(index).getDepthChange());
-      if (depth == 0 && matchesAny(index - 1, firstKeyword) && matchesAny(index, secondKeyword)) {
-        return index;
-      }
-    }
-    return -1;
-  }
-
-  /** Returns the result of {@link #listKeys} for each such clause. */
-  private List<List<Integer>> listClauseKeys(String firstKeyword, String secondKeyword) {
-    return IntStream.range(1, tokens.size())
-        .filter(index -> matchesAny(index - 1, firstKeyword) && matchesAny(index, secondKeyword))
-        .mapToObj(this::listKeys)
-        .toList();
-  }
-
-  /**
-   * Returns the indexes of a clause's keys that are a single token.
-   *
-   * @param keywordIndex the index of the clause's BY or ON, or -1 for no clause
-   */
-  private List<Integer> listKeys(int keywordIndex) {
-    List<Integer> keys = new ArrayList<>();
-    if (keywordIndex < 0) {
-      return keys;
-    }
-    int minDepth = matchesAny(keywordIndex, "on") ? 1 : 0;
-    int depth = 0;
-    int expressionDepth = 0;
-    for (int index = keywordIndex + 1; index < tokens.size() - 1; index++) {
-      SqlToken token = tokens.get(index);
-      depth += token.getDepthChange();
-      if (depth < minDepth || (depth == 0 && isClauseTerminator(index))) {
-        break;
-      }
-      boolean startsKey = matchesAny(index - 1, "by", "on", "all", "distinct", ",", "(");
-      if (matchesAny(index, "(", "[")) {
-        if (expressionDepth > 0
-            || !(startsKey || matchesAny(index - 1, "rollup", "cube", "sets"))) {
-          expressionDepth++;
-        }
-      } else if (expressionDepth > 0) {
-        expressionDepth -= matchesAny(index, ")", "]") ? 1 : 0;
-      } else if (startsKey
-          && (token.isIdentifier() || token.kind() == SqlToken.Kind.NUMBER)
-          && (matchesAny(index + 1, ",", ")", "asc", "desc", "using", "nulls")
-              || isClauseTerminator(index + 1))) {
-        keys.add(index);
-      }
-    }
-    return keys;
-  }
-
-  private boolean isClauseTerminator(int index) {
-    return !matchesAny(index - 1, ".")
-        && CLAUSE_TERMINATORS.stream().anyMatch(tokens.get(index)::matches);
   }
 
   /** Returns whether DDL can add a name to one of the {@code levelCount} innermost levels. */
@@ -687,7 +558,7 @@ public final class ColumnBindingCheck {
 
   boolean isFromMutableWildcard(TreeNode value, QueryLevel level) {
     if (value.hasTag("FIELDSELECT")) {
-      return hasMutableRowType(value.getNode("arg")) && hasFieldWildcard();
+      return hasMutableRowType(value.getNode("arg")) && tokens.hasFieldWildcard();
     }
     if (!isWildcardVariable(value)) {
       return false;
@@ -698,13 +569,14 @@ public final class ColumnBindingCheck {
 
   /** Returns whether {@code variable} is written as one identifier. */
   boolean isUnqualifiedName(TreeNode variable) {
-    int index = findTokenIndex(variable);
-    return index >= 0 && tokens.get(index).isIdentifier() && !matchesAny(index + 1, ".");
+    int index = tokens.findTokenIndex(variable);
+    return index >= 0 && tokens.get(index).isIdentifier() && !tokens.matchesAny(index + 1, ".");
   }
 
   private boolean isWildcardVariable(TreeNode value) {
     // The variables of TABLE have no location.
-    return value.hasTag("VAR") && (findTokenIndex(value) < 0 || isWildcard(findTokenIndex(value)));
+    return value.hasTag("VAR")
+        && (tokens.findTokenIndex(value) < 0 || tokens.isWildcard(tokens.findTokenIndex(value)));
   }
 
   private static boolean hasMutableRowType(TreeNode value) {
@@ -725,17 +597,6 @@ public final class ColumnBindingCheck {
     return value;
   }
 
-  private boolean hasFieldWildcard() {
-    return IntStream.range(0, tokens.size()).anyMatch(this::isFieldWildcard);
-  }
-
-  private boolean isFieldWildcard(int index) {
-    return index >= 2
-        && matchesAny(index, "*")
-        && matchesAny(index - 1, ".")
-        && matchesAny(index - 2, ")", "]");
-  }
-
   /** Returns the empty string unless {@code value} is a column. */
   static String getColumnName(TreeNode value, QueryLevel level) {
     if (!value.hasTag("VAR") || value.getInt("varattno") <= 0) {
@@ -747,22 +608,5 @@ public final class ColumnBindingCheck {
     return entry.getInt("rtekind") == GROUP
         ? getColumnName(entry.getNodes("groupexprs").get(index), owner)
         : entry.getNode("eref").getStrings("colnames").get(index);
-  }
-
-  /** Returns -1 if {@code node} has no location. */
-  private int findTokenIndex(TreeNode node) {
-    return tokenIndexesByByteOffset.getOrDefault(node.getInt("offset"), -1);
-  }
-
-  private int findLastNamePart(int index) {
-    return matchesAny(index + 1, ".") ? findLastNamePart(index + 2) : index;
-  }
-
-  private boolean isWildcard(int index) {
-    return matchesAny(findLastNamePart(index), "*");
-  }
-
-  private boolean matchesAny(int index, String... texts) {
-    return Stream.of(texts).anyMatch(tokens.get(index)::matches);
   }
 }

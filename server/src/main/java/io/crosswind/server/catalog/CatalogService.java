@@ -2,8 +2,6 @@ package io.crosswind.server.catalog;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
@@ -13,7 +11,6 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.DatabaseLocale;
-import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.UserType;
 import io.crosswind.server.cluster.membership.Membership;
@@ -22,7 +19,6 @@ import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.PinnedTable;
-import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.config.SourceConfig;
 import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.exchange.Exchange;
@@ -35,7 +31,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,7 +39,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +55,6 @@ public final class CatalogService implements AutoCloseable {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration ENUM_REFRESH_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RESTORE_REFRESH_TIMEOUT = Duration.ofSeconds(10);
-  private static final int MAX_RECENT_CONFIG_COUNT = 1_000;
   private static final Duration IDLE_TICK = Duration.ofSeconds(1);
 
   private final Sleeper sleeper = new Sleeper();
@@ -72,6 +65,8 @@ public final class CatalogService implements AutoCloseable {
   private final StateStore store;
   private Set<String> loggedWarnings = Set.of();
   private final SourceProbe sourceProbe;
+  private final ReplicaInspector replicas;
+  private final ConfigHistory configHistory = new ConfigHistory();
   private final Map<String, SourceState> states = new ConcurrentHashMap<>();
   private final Map<String, String> reportingNodes = new ConcurrentHashMap<>();
   private final Map<String, SourceWatcher> watchers = new ConcurrentHashMap<>();
@@ -81,11 +76,6 @@ public final class CatalogService implements AutoCloseable {
   private final SourceRefreshes refreshes = new SourceRefreshes(this::refreshSource);
   private final AtomicBoolean isStale = new AtomicBoolean();
   private final CancellationToken shutdown = new CancellationToken();
-
-  /** The configured tables of each recent catalog, by {@code schemaVersion}. */
-  private final Map<Long, List<PinnedTable>> recentConfigs = new LinkedHashMap<>();
-
-  private final Interner<PinnedTable> pinnedTableInterner = Interners.newWeakInterner();
 
   private volatile ClusterConfig config;
   private volatile Catalog catalog;
@@ -117,15 +107,6 @@ public final class CatalogService implements AutoCloseable {
   /** {@code state} is null if the caller has it already, or if there is none yet. */
   public record StateResponse(@Nullable SourceState state) {}
 
-  /** Asks a replica's gateway for the replica's schema. */
-  public record ImportRequest(String server) {}
-
-  /** Asks a replica's gateway to check a declaration there. */
-  public record CheckRequest(String server, PartitionDeclaration declaration, SourceTable table) {}
-
-  /** {@code check} is null if the replica has another definition of the table. */
-  public record CheckResponse(@Nullable PartitionCheck check) {}
-
   public CatalogService(
       ClusterConfig config,
       Membership membership,
@@ -150,15 +131,11 @@ public final class CatalogService implements AutoCloseable {
     decidedLocale = store.loadDecidedLocale().orElse(null);
     catalogInputs = new CatalogInputs(config, Map.copyOf(states), decidedLocale);
     catalog = catalogInputs.mergeCatalog();
-    recordConfig(catalog, config);
+    configHistory.recordConfig(catalog, config);
     mergedSources = listKnownSources(states);
     exchange.registerHandler(Announcement.class, this::receiveAnnouncement);
     exchange.registerCallHandler(StateRequest.class, (_, request) -> serveState(request));
-    exchange.registerCallHandler(CheckRequest.class, (_, request) -> serveCheck(request));
-    exchange.registerCallHandler(
-        ImportRequest.class,
-        (_, request) ->
-            SourceWatcher.importSchema(gateway, request.server(), this.config, shutdown));
+    replicas = new ReplicaInspector(() -> this.config, membership, exchange, gateway, shutdown);
   }
 
   public void start() {
@@ -305,24 +282,7 @@ public final class CatalogService implements AutoCloseable {
 
   /** Returns the configured tables of {@code query}, as its catalog maps them. */
   public List<PinnedTable> pinTables(AnalyzedQuery query) {
-    if (query.tables().isEmpty()) {
-      return List.of();
-    }
-    List<PinnedTable> configuredTables;
-    synchronized (recentConfigs) {
-      configuredTables = recentConfigs.get(query.catalog().schemaVersion());
-    }
-    if (configuredTables == null) {
-      throw new QueryException(
-          QueryError.ofRefusal(
-              SqlState.CANNOT_CONNECT_NOW,
-              "the catalog changed %d times while the query was planned"
-                  .formatted(MAX_RECENT_CONFIG_COUNT),
-              IDLE_TICK.toMillis()));
-    }
-    return configuredTables.stream()
-        .filter(pinned -> query.tables().contains(CatalogInputs.qualifyName(pinned.table())))
-        .toList();
+    return configHistory.pinTables(query);
   }
 
   /**
@@ -430,13 +390,8 @@ public final class CatalogService implements AutoCloseable {
                 () -> config,
                 membership::getLogId,
                 () -> membership.getGatewayEpoch(name),
-                () -> callReplicas(name, ImportRequest::new, SourceSchema.class),
-                (declaration, table) ->
-                    callReplicas(
-                            name,
-                            server -> new CheckRequest(server, declaration, table),
-                            CheckResponse.class)
-                        .map(CheckResponse::check),
+                () -> replicas.importSchema(name),
+                (declaration, table) -> replicas.checkDeclaration(name, declaration, table),
                 state -> publishState(name, state));
         watchers.put(name, watcher);
         watcher.start(() -> collectStates(name));
@@ -451,7 +406,7 @@ public final class CatalogService implements AutoCloseable {
       Map<String, SourceState> currentStates = Map.copyOf(states);
       var inputs = new CatalogInputs(config, currentStates, decidedLocale);
       Catalog merged = inputs.mergeCatalog();
-      recordConfig(merged, inputs.config());
+      configHistory.recordConfig(merged, inputs.config());
       if (merged.pendingImports().localeSources().isEmpty()
           && !merged.locale().equals(decidedLocale)) {
         decidedLocale = merged.locale();
@@ -477,54 +432,15 @@ public final class CatalogService implements AutoCloseable {
     loggedWarnings = Set.copyOf(warnings);
   }
 
-  private void recordConfig(Catalog merged, ClusterConfig mergedConfig) {
-    // A query's own catalog lacks the partitions that it skips, so its hashes would differ.
-    List<PinnedTable> configuredTables =
-        mergedConfig.tables().stream()
-            .map(table ->
-                new PinnedTable(
-                    table,
-                    PinnedTable.hashSources(table, mergedConfig),
-                    CatalogInputs.hashDefinitions(table, merged)))
-            .map(pinnedTableInterner::intern)
-            .toList();
-    synchronized (recentConfigs) {
-      recentConfigs.remove(merged.schemaVersion());
-      recentConfigs.put(merged.schemaVersion(), configuredTables);
-      if (recentConfigs.size() > MAX_RECENT_CONFIG_COUNT) {
-        recentConfigs.remove(recentConfigs.keySet().iterator().next());
-      }
-    }
-  }
-
   private void publishState(String source, SourceState state) {
     storeState(membership.getLocalNode(), source, state);
     listPeers().forEach(node -> announceVersions(node, Set.of(source)));
   }
 
-  /** A gateway with no import of a source, or an older one, does not erase what this node knows. */
   private void storeState(String reportingNode, String source, SourceState state) {
     reportingNodes.put(source, reportingNode);
     SourceState merged =
-        states.merge(
-            source,
-            state,
-            (known, _) ->
-                state.schema() != null
-                        && !known
-                            .getImportPosition()
-                            .isAfter(state.getImportPosition(), membership.getLogId())
-                    ? state
-                    : new SourceState(
-                        // A differing version repeats the request until the gateway has caught up.
-                        state.schema() == null ? state.version() : known.version(),
-                        known.schema(),
-                        known.bindings().mergeBindings(state.bindings()),
-                        known.checks(),
-                        state.error(),
-                        known.samples(),
-                        known.importNumber(),
-                        known.logId()));
+        states.merge(source, state, (known, _) -> known.mergeReport(state, membership.getLogId()));
     isStale.set(true);
     sleeper.wakeUp();
     if (merged.schema() != null) {
@@ -690,45 +606,5 @@ public final class CatalogService implements AutoCloseable {
     SourceState state = states.get(request.source());
     return new StateResponse(
         state == null || state.version() == request.knownVersion() ? null : state);
-  }
-
-  private CheckResponse serveCheck(CheckRequest request) {
-    return new CheckResponse(
-        gateway
-            .readSchema(
-                request.server(),
-                SourceWatcher.IMPORT_IDLE_SECONDS,
-                reader ->
-                    request
-                        .declaration()
-                        .checkAtSource(
-                            reader.inspectTable(request.table()), config.postgres().timeZone()),
-                shutdown)
-            .orElse(null));
-  }
-
-  /**
-   * Returns the first response of a replica's gateway. {@code requestFactory} takes the replica's
-   * name.
-   */
-  private <T extends Record> Optional<T> callReplicas(
-      String source, Function<String, Record> requestFactory, Class<T> responseType) {
-    for (ServerConfig server : config.listServers()) {
-      Optional<String> node = membership.findGateway(server.name());
-      if (server.isReplica() && server.source().equals(source) && node.isPresent()) {
-        try {
-          return Optional.of(
-              shutdown.await(
-                  exchange.call(
-                      node.get(),
-                      requestFactory.apply(server.name()),
-                      responseType,
-                      CALL_TIMEOUT)));
-        } catch (QueryException failure) {
-          LOGGER.debug("cannot read the schema of replica {}", server.name(), failure);
-        }
-      }
-    }
-    return Optional.empty();
   }
 }

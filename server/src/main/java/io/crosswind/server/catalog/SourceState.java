@@ -123,4 +123,22 @@ public record SourceState(
     }
     return types;
   }
+
+  /** A gateway with no import of a source, or an older one, does not erase this state. */
+  SourceState mergeReport(SourceState reported, long currentLogId) {
+    if (reported.schema != null
+        && !getImportPosition().isAfter(reported.getImportPosition(), currentLogId)) {
+      return reported;
+    }
+    return new SourceState(
+        // A differing version repeats the request until the gateway has caught up.
+        reported.schema == null ? reported.version : version,
+        schema,
+        bindings.mergeBindings(reported.bindings),
+        checks,
+        reported.error,
+        samples,
+        importNumber,
+        logId);
+  }
 }

@@ -1,8 +1,5 @@
 package io.crosswind.server.local;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.error.QueryError;
@@ -12,9 +9,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.schema.Catalog;
-import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.SessionSettings;
-import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.analysis.TreeTranslator;
@@ -22,7 +17,6 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.ByteBudget;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
-import io.crosswind.server.concurrent.PeriodicTask;
 import io.crosswind.server.lexer.SearchPaths;
 import io.crosswind.server.local.executor.LocalTiming;
 import io.crosswind.server.local.executor.StageStatement;
@@ -31,16 +25,11 @@ import io.crosswind.server.local.process.LocalOptions;
 import io.crosswind.server.local.process.LocalServer;
 import io.crosswind.server.local.process.LocalSettings;
 import io.crosswind.server.local.process.PipelineExecutor;
-import io.crosswind.server.local.querytree.BuiltInFunctions;
 import io.crosswind.server.local.querytree.LiteralConverter;
-import io.crosswind.server.local.schema.AnalysisCache;
 import io.crosswind.server.local.schema.LogicalSchema;
-import io.crosswind.server.local.schema.QueryAnalyzer;
 import io.crosswind.server.local.schema.ReaderRoles;
-import io.crosswind.server.local.schema.SchemaInstaller;
 import io.crosswind.server.local.schema.SchemaOverlay;
 import io.crosswind.server.local.schema.SearchPathCheck;
-import io.crosswind.server.local.schema.TransientOids;
 import io.crosswind.server.local.schema.UnavailableRelationException;
 import io.crosswind.server.local.schema.ViewEditor;
 import io.crosswind.server.postgres.Command;
@@ -59,27 +48,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The private PostgreSQL with the logical schema installed. If the process dies, running stages
  * fail with a transient error, and the next call starts a new process.
  */
 public final class LocalDatabase implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LocalDatabase.class);
-
-  private static final Duration MAX_LOCK_POLL_TIME = Duration.ofSeconds(10);
-  private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(1);
-  private static final Duration INSTALLATION_RETRY_DELAY = Duration.ofSeconds(2);
 
   /**
    * Below the timeout of the analyses that wait for the views that a catalog query has replaced.
@@ -92,99 +70,14 @@ public final class LocalDatabase implements AutoCloseable {
           "a catalog query is limited to %d ms while its transaction has uncommitted views"
               .formatted(MAX_VIEW_LOCK_TIME.toMillis()));
 
-  private final LocalOptions options;
+  private final InstanceManager instances;
   private final ByteBudget tableBudget;
-  private final PeriodicTask installationRetry;
-
-  /** Analysis holds the read lock; a schema change and a restart hold the write lock. */
-  private final ReentrantReadWriteLock schemaLock = new ReentrantReadWriteLock();
-
-  /** Counts the schema changes that have started to alter or drop an imported type. */
-  private final AtomicLong typeChangeCount = new AtomicLong();
-
-  private volatile boolean isChangingTypes;
-  private final List<String> setupStatements = new ArrayList<>();
-  private List<ViewDefinition> viewDefinitions = List.of();
-  private Set<String> configuredViewNames = Set.of();
-  private Map<String, List<String>> savedInputNames = Map.of();
   private volatile Function<String, Predicate<NamedRelation>> grants = _ -> _ -> true;
-  private volatile @Nullable Instance instance;
   private volatile boolean isUnresponsive;
-  private boolean isClosed;
-
-  /** One server process, and everything that depends on its OIDs. */
-  private static final class Instance {
-    final LocalServer server;
-    final SourceProfile profile;
-    final QueryAnalyzer analyzer;
-    final SchemaInstaller installer;
-    final ReaderRoles readerRoles;
-    final TransientOids transientOids = new TransientOids();
-    volatile LogicalSchema schema;
-    volatile AnalysisCache analyses;
-
-    /** Has each definition from before its DDL commits until {@link #schema} has it. */
-    volatile @Nullable Catalog pendingCatalog;
-
-    Instance(
-        LocalServer server,
-        Catalog catalog,
-        List<ViewDefinition> views,
-        Set<String> configuredViewNames,
-        Map<String, List<String>> savedInputNames,
-        String timeZone) {
-      this.server = server;
-      profile = LocalProfiles.readProfile(server);
-      analyzer = new QueryAnalyzer(server, new BuiltInFunctions(server));
-      installer =
-          new SchemaInstaller(
-              server, analyzer, SessionSettings.createDefault(timeZone), this::recordPendingView);
-      readerRoles = new ReaderRoles(server);
-      schema =
-          installer
-              .installSchema(
-                  LocalProfiles.applyProfile(catalog, profile),
-                  views,
-                  configuredViewNames,
-                  savedInputNames)
-              .withViewColumns();
-      installer.updateRowCounts(catalog);
-      analyses = new AnalysisCache(analyzer, new LiteralConverter(server));
-    }
-
-    void changeSchema(
-        Catalog catalog,
-        List<ViewDefinition> views,
-        Set<String> configuredViewNames,
-        Map<String, List<String>> savedInputNames) {
-      analyzer.clearLookups();
-      readerRoles.clearRoles();
-      Catalog localCatalog = LocalProfiles.applyProfile(catalog, profile);
-      pendingCatalog = localCatalog.withViewColumns(schema.catalog().viewColumns());
-      schema =
-          installer
-              .installSchema(localCatalog, views, configuredViewNames, savedInputNames)
-              .withViewColumns();
-      pendingCatalog = null;
-      installer.updateRowCounts(catalog);
-      analyses = new AnalysisCache(analyzer, new LiteralConverter(server));
-    }
-
-    private void recordPendingView(TableName name, List<Column> columns) {
-      Catalog pending = pendingCatalog;
-      if (pending != null && !columns.equals(pending.viewColumns().getOrDefault(name, columns))) {
-        Map<TableName, List<Column>> viewColumns = new HashMap<>(pending.viewColumns());
-        viewColumns.put(name, columns);
-        pendingCatalog = pending.withViewColumns(viewColumns);
-      }
-    }
-  }
 
   private LocalDatabase(LocalOptions options) {
-    this.options = options;
+    instances = new InstanceManager(options);
     tableBudget = new ByteBudget(options.maxTempBytes());
-    installationRetry =
-        new PeriodicTask("schema-retry", INSTALLATION_RETRY_DELAY, this::retryInstallation);
   }
 
   /** Returns a database whose process starts at the first {@link #installCatalog}. */
@@ -223,44 +116,7 @@ public final class LocalDatabase implements AutoCloseable {
       List<ViewDefinition> views,
       Set<String> configuredNames,
       Map<String, List<String>> inputNames) {
-    runWhenUnused(() -> {
-      Instance current = instance;
-      boolean hasSameViews =
-          views.equals(viewDefinitions)
-              && configuredNames.equals(configuredViewNames)
-              && inputNames.equals(savedInputNames);
-      configuredViewNames = Set.copyOf(configuredNames);
-      savedInputNames = Map.copyOf(inputNames);
-      viewDefinitions = List.copyOf(views);
-      if (current == null
-          || !current.server.isAlive()
-          || !current.server.locale.equals(catalog.locale())) {
-        return restartServer(catalog);
-      }
-      if (hasSameViews && current.schema.catalog().schemaVersion() == catalog.schemaVersion()) {
-        current.schema =
-            current.schema.withCatalog(LocalProfiles.applyProfile(catalog, current.profile));
-        current.installer.updateRowCounts(catalog);
-        return current;
-      }
-      return changeSchema(current, catalog);
-    });
-  }
-
-  private Instance changeSchema(Instance current, Catalog catalog) {
-    if (!Set.copyOf(catalog.userTypes()).containsAll(current.schema.catalog().userTypes())) {
-      isChangingTypes = true;
-      typeChangeCount.incrementAndGet();
-    }
-    try {
-      current.changeSchema(catalog, viewDefinitions, configuredViewNames, savedInputNames);
-      return current;
-    } catch (QueryException failure) {
-      LOGGER.warn("cannot change the logical schema in place; restarting", failure);
-      return restartServer(catalog);
-    } finally {
-      isChangingTypes = false;
-    }
+    instances.installCatalog(catalog, views, configuredNames, inputNames);
   }
 
   /**
@@ -268,37 +124,17 @@ public final class LocalDatabase implements AutoCloseable {
    * one complete set of types if this is the same before {@link #awaitTypeChange} and at its end.
    */
   public long getTypeChangeCount() {
-    return typeChangeCount.get();
+    return instances.getTypeChangeCount();
   }
 
   /** Waits until a running change of imported types has ended. */
   public void awaitTypeChange(CancellationToken cancellation) {
-    while (isChangingTypes) {
-      cancellation.throwIfCancelled();
-      Uninterruptibles.sleepUninterruptibly(LOCK_POLL_INTERVAL);
-    }
-  }
-
-  private void retryInstallation() {
-    Instance observed = instance;
-    if (observed != null && observed.schema.hasTransientFailure()) {
-      runWhenUnused(() -> {
-        Instance current = requireNonNull(instance);
-        return changeSchema(current, current.schema.catalog());
-      });
-    }
+    instances.awaitTypeChange(cancellation);
   }
 
   /** Runs {@code sql} as the owner, now if the server is running, and after each start. */
   public void addSetupStatement(String sql) {
-    runLocked(
-        schemaLock.writeLock(),
-        () -> {
-          if (instance != null) {
-            getInstance().server.executeScriptAsOwner(sql);
-          }
-          return setupStatements.add(sql);
-        });
+    instances.addSetupStatement(sql);
   }
 
   /** Sets which tables {@code information_schema} shows to each user. The default is all. */
@@ -351,7 +187,7 @@ public final class LocalDatabase implements AutoCloseable {
       @Nullable RestoredCatalog restored,
       boolean isSubmitted) {
     AnalyzedQuery query =
-        readSchema(current -> {
+        instances.readSchema(current -> {
           if (restored != null
               && restored.baseVersion() != current.schema.catalog().schemaVersion()) {
             throw new QueryException(
@@ -367,15 +203,15 @@ public final class LocalDatabase implements AutoCloseable {
                   ? new RestoredCatalog(catalog.schemaVersion(), catalog, List.of())
                   : restored;
           try {
-            boolean hasChangedViews =
-                !SchemaOverlay.listChangedViews(current.schema, context).isEmpty();
+            boolean hasChangedViews = !current.schema.listChangedViews(context).isEmpty();
             if (!addedTables.isEmpty()
                 || !queryCatalog.restoredTables().isEmpty()
                 || (isSubmitted && hasChangedViews)) {
               return current.server.analysisPool.useConnection(
                   new CancellationToken(),
                   connection ->
-                      beginOverlay(current, connection, context, queryCatalog, addedTables)
+                      current
+                          .beginOverlay(connection, context, queryCatalog, addedTables)
                           .analyzeQuery(sql, parameterTypeOids, settings, context));
             }
             return context.temporaryTables().isEmpty() && !hasChangedViews
@@ -383,7 +219,8 @@ public final class LocalDatabase implements AutoCloseable {
                 : current.server.analysisPool.useConnection(
                     new CancellationToken(),
                     connection ->
-                        beginOverlay(current, connection, context)
+                        current
+                            .beginOverlay(connection, context)
                             .analyzeQuery(sql, parameterTypeOids, settings, context));
           } catch (UnavailableRelationException failure) {
             throw failure.toQueryException(grants.apply(user));
@@ -406,15 +243,16 @@ public final class LocalDatabase implements AutoCloseable {
       String sql,
       SessionSettings settings,
       QueryContext context) {
-    return readSchema(current ->
+    return instances.readSchema(current ->
         current.server.analysisPool.useConnection(
             new CancellationToken(),
             connection ->
                 current.server.beginWithLocks(
                     connection,
                     () -> {
-                      createOverlay(current, connection, context);
-                      return createViewEditor(connection)
+                      current.createOverlay(connection, context);
+                      return current
+                          .createViewEditor(connection)
                           .defineView(name, columns, sql, settings, current.schema.catalog());
                     })));
   }
@@ -423,70 +261,25 @@ public final class LocalDatabase implements AutoCloseable {
    * Returns an installed view with its current inputs and enum labels; empty if it is unavailable.
    */
   public Optional<ViewDefinition> completeViewDefinition(String name, String deparsedSql) {
-    return readSchema(current ->
+    return instances.readSchema(current ->
         Optional.ofNullable(current.schema.views().get(ViewEditor.qualifyName(name)))
             .map(_ ->
                 current.server.analysisPool.useConnection(
                     new CancellationToken(),
                     connection ->
-                        createViewEditor(connection)
+                        current
+                            .createViewEditor(connection)
                             .readDefinition(name, deparsedSql, null, current.schema.catalog()))));
-  }
-
-  /** Starts a transaction that has the views of {@code context}. The pool rolls it back. */
-  private SchemaOverlay beginOverlay(
-      Instance current, PostgresConnection connection, QueryContext context) {
-    return current.server.beginWithLocks(
-        connection, () -> createOverlay(current, connection, context));
-  }
-
-  private SchemaOverlay beginOverlay(
-      Instance current,
-      PostgresConnection connection,
-      QueryContext context,
-      RestoredCatalog restored,
-      List<TableName> addedTables) {
-    // An installed table with the same definition stays, because stages can name its row type.
-    List<TableName> replacedTables =
-        restored.restoredTables().stream()
-            .filter(name ->
-                !current.schema.hasSameTable(requireNonNull(restored.catalog().tables().get(name))))
-            .toList();
-    LogicalSchema schema =
-        current.schema.withCatalog(LocalProfiles.applyProfile(restored.catalog(), current.profile));
-    return current.server.beginWithLocks(
-        connection,
-        () -> {
-          var overlay = new SchemaOverlay(current.analyzer, createViewEditor(connection), schema);
-          overlay.hideAddedTables(addedTables);
-          // The result columns of an INSERT must keep the types of its first analysis.
-          if (!context.isInsert()) {
-            overlay.enableStageViewTypes();
-          }
-          overlay.applyViews(context, replacedTables);
-          return overlay;
-        });
-  }
-
-  private SchemaOverlay createOverlay(
-      Instance current, PostgresConnection connection, QueryContext context) {
-    var overlay = new SchemaOverlay(current.analyzer, createViewEditor(connection), current.schema);
-    overlay.applyViews(context, List.of());
-    return overlay;
-  }
-
-  private ViewEditor createViewEditor(PostgresConnection connection) {
-    return new ViewEditor(connection, SessionSettings.createDefault(options.timeZone()));
   }
 
   /** Returns a hash of this server's time zone database. */
   public String hashZoneFiles() {
-    return LocalProfiles.hashZoneFiles(getInstance().server);
+    return LocalProfiles.hashZoneFiles(instances.getInstance().server);
   }
 
   /** Returns the installed catalog, with this server's profile. */
   public Catalog getCatalog() {
-    return getInstance().schema.catalog();
+    return instances.getInstance().schema.catalog();
   }
 
   /**
@@ -495,7 +288,7 @@ public final class LocalDatabase implements AutoCloseable {
    * may be waiting for the caller's locks.
    */
   public List<Catalog> listVisibleCatalogs() {
-    Instance current = getInstance();
+    LocalInstance current = instances.getInstance();
     // A change assigns schema before it clears pendingCatalog, so the reads take the reverse order.
     Catalog pending = current.pendingCatalog;
     Catalog installed = current.schema.catalog();
@@ -504,7 +297,7 @@ public final class LocalDatabase implements AutoCloseable {
 
   /** Returns why each table or view of the installed catalog that is missing here is missing. */
   public List<QueryError> listMissingRelations() {
-    return List.copyOf(getInstance().schema.missingRelations().values());
+    return List.copyOf(instances.getInstance().schema.missingRelations().values());
   }
 
   /**
@@ -513,7 +306,7 @@ public final class LocalDatabase implements AutoCloseable {
    */
   public List<@Nullable String> normalizeParameters(
       AnalyzedQuery query, List<@Nullable String> values, SessionSettings settings) {
-    return new LiteralConverter(getInstance().server)
+    return new LiteralConverter(instances.getInstance().server)
         .normalizeValues(
             values, query.parameterTypeOids(), query.parameterTypes(), settings, query.catalog());
   }
@@ -531,7 +324,7 @@ public final class LocalDatabase implements AutoCloseable {
           && LiteralConverter.mayContainNow(value, query.parameterTypes().get(index))) {
         texts.set(
             index,
-            new LiteralConverter(getInstance().server)
+            new LiteralConverter(instances.getInstance().server)
                 .normalizeAtTime(value, query.parameterTypeOids().get(index), settings, now));
       }
     }
@@ -576,7 +369,7 @@ public final class LocalDatabase implements AutoCloseable {
       Consumer<Batch> output,
       CancellationToken cancellation) {
     long queuedNanos = System.nanoTime();
-    Instance current = getInstance();
+    LocalInstance current = instances.getInstance();
     return useConnection(
         current.server.stagePool,
         cancellation,
@@ -632,8 +425,8 @@ public final class LocalDatabase implements AutoCloseable {
     try (ReaderRoles.Lease lease = leaseRole(grants.apply(user))) {
       Map<String, String> parameters = new HashMap<>(settings);
       parameters.put("role", lease.role);
-      Instance current = getInstance();
-      boolean hasSameViews = SchemaOverlay.listChangedViews(current.schema, context).isEmpty();
+      LocalInstance current = instances.getInstance();
+      boolean hasSameViews = current.schema.listChangedViews(context).isEmpty();
       if (!hasSameViews || !tableDefinitions.isEmpty()) {
         commands.add(current.transientOids.createRecordingCommand(current.schema));
       }
@@ -659,12 +452,13 @@ public final class LocalDatabase implements AutoCloseable {
   public AnalyzedQuery replaceTransientOids(
       AnalyzedQuery query, List<@Nullable String> parameterValues) {
     return query.withRelation(
-        getInstance().transientOids.replaceOids(query.relation(), parameterValues));
+        instances.getInstance().transientOids.replaceOids(query.relation(), parameterValues));
   }
 
   /** Looking up the grants may install views, so it must precede this method's read lock. */
   private ReaderRoles.Lease leaseRole(Predicate<NamedRelation> isReadable) {
-    return readSchema(current -> current.readerRoles.leaseRole(current.schema, isReadable));
+    return instances.readSchema(
+        current -> current.readerRoles.leaseRole(current.schema, isReadable));
   }
 
   /**
@@ -673,7 +467,8 @@ public final class LocalDatabase implements AutoCloseable {
    */
   public <T> T runAndRollBack(
       CancellationToken cancellation, Function<PipelineExecutor, T> action) {
-    return getInstance()
+    return instances
+        .getInstance()
         .server
         .readerPool
         .useConnection(
@@ -694,12 +489,13 @@ public final class LocalDatabase implements AutoCloseable {
       Function<PipelineExecutor, T> action) {
     Predicate<NamedRelation> isReadable = grants.apply(user);
     try (ReaderRoles.Lease lease = leaseRole(isReadable)) {
-      Instance current = getInstance();
-      Set<TableName> changedViews = SchemaOverlay.listChangedViews(current.schema, context);
+      LocalInstance current = instances.getInstance();
+      Set<TableName> changedViews = current.schema.listChangedViews(context);
       return current.server.readerPool.useConnection(
           cancellation,
           connection -> {
-            beginOverlay(current, connection, context)
+            current
+                .beginOverlay(connection, context)
                 .grantViews(name ->
                     changedViews.contains(name)
                         || isReadable.test(current.schema.describeRelation(name)));
@@ -716,7 +512,7 @@ public final class LocalDatabase implements AutoCloseable {
 
   /** Returns whether {@link #checkSearchPath} can throw for {@code settings}. */
   public boolean hasIncompleteSchema(SessionSettings settings) {
-    LogicalSchema schema = getInstance().schema;
+    LogicalSchema schema = instances.getInstance().schema;
     List<String> path = SearchPaths.parseSearchPath(settings.searchPath());
     return path.size() > 1
         && (schema.mapUnavailableRelations().keySet().stream()
@@ -740,9 +536,9 @@ public final class LocalDatabase implements AutoCloseable {
       String user,
       QueryContext context,
       Runnable definition) {
-    LogicalSchema schema = getInstance().schema;
+    LogicalSchema schema = instances.getInstance().schema;
     Map<TableName, QueryError> causes = schema.mapUnavailableRelations();
-    causes.keySet().removeAll(SchemaOverlay.listChangedViews(schema, context));
+    causes.keySet().removeAll(schema.listChangedViews(context));
     var check = new SearchPathCheck(pipeline, settings, sql, definition);
     try {
       check.checkRelations(causes);
@@ -760,7 +556,8 @@ public final class LocalDatabase implements AutoCloseable {
     List<Command> transaction = new ArrayList<>(commands);
     transaction.addFirst(Command.of("BEGIN").withCaching());
     transaction.add(Command.of("ROLLBACK").withCaching());
-    return getInstance()
+    return instances
+        .getInstance()
         .server
         .readerPool
         .useConnection(
@@ -770,16 +567,7 @@ public final class LocalDatabase implements AutoCloseable {
 
   @Override
   public void close() {
-    installationRetry.close();
-    runLocked(
-        schemaLock.writeLock(),
-        () -> {
-          if (instance != null && !isClosed) {
-            instance.server.close();
-          }
-          isClosed = true;
-          return true;
-        });
+    instances.close();
   }
 
   /** Returns whether the server has stopped answering and has not been replaced yet. */
@@ -792,15 +580,15 @@ public final class LocalDatabase implements AutoCloseable {
   }
 
   Optional<LocalServer> findServer() {
-    return Optional.ofNullable(instance).map(current -> current.server);
+    return instances.findServer();
   }
 
   void restartIfExited() {
-    getInstance();
+    instances.getInstance();
   }
 
   public ProcessHandle getProcessHandle() {
-    return getInstance().server.getHandle();
+    return instances.getInstance().server.getHandle();
   }
 
   private static <T> T useConnection(
@@ -809,100 +597,6 @@ public final class LocalDatabase implements AutoCloseable {
       return pool.useConnection(cancellation, action);
     } catch (QueryException failure) {
       throw new QueryException(failure.getError().withoutPosition(), failure);
-    }
-  }
-
-  /** Runs {@code action} while the schema cannot change, and once more if its backend died. */
-  private <T> T readSchema(Function<Instance, T> action) {
-    Instance first = getInstance();
-    Supplier<T> attempt =
-        () -> SchemaOverlay.retryAfterDeadlock(() -> action.apply(requireNonNull(instance)));
-    try {
-      return runLocked(schemaLock.readLock(), attempt);
-    } catch (QueryException failure) {
-      // An interrupt closes the connection, but is a cancellation.
-      if (failure.getError().kind() != QueryError.Kind.TRANSIENT
-          || Thread.currentThread().isInterrupted()) {
-        throw failure;
-      }
-      first.server.awaitPossibleExit();
-      getInstance();
-      return runLocked(schemaLock.readLock(), attempt);
-    }
-  }
-
-  private Instance getInstance() {
-    Instance observed = instance;
-    if (observed == null) {
-      throw new QueryException(SqlState.CANNOT_CONNECT_NOW, "the logical schema is not yet loaded");
-    }
-    if (observed.server.isAlive()) {
-      return observed;
-    }
-    return runLocked(
-        schemaLock.writeLock(),
-        () -> {
-          Instance current = requireNonNull(instance);
-          return current.server.isAlive() ? current : restartServer(current.schema.catalog());
-        });
-  }
-
-  private Instance restartServer(Catalog catalog) {
-    if (isClosed) {
-      throw new QueryException(SqlState.CANNOT_CONNECT_NOW, "the node is shutting down");
-    }
-    if (instance != null) {
-      if (!instance.server.isAlive()) {
-        LOGGER.warn("the private PostgreSQL has exited; restarting it");
-      }
-      instance.server.close();
-    }
-    var server = new LocalServer(options, catalog.locale());
-    try {
-      setupStatements.forEach(server::executeScriptAsOwner);
-      var started =
-          new Instance(
-              server,
-              catalog,
-              viewDefinitions,
-              configuredViewNames,
-              savedInputNames,
-              options.timeZone());
-      instance = started;
-      return started;
-    } catch (RuntimeException failure) {
-      server.close();
-      throw failure;
-    }
-  }
-
-  /**
-   * Runs {@code change} under the write lock. It first polls for the lock, because a queued writer
-   * would hold up every new analysis until the longest running one has ended.
-   */
-  private void runWhenUnused(Supplier<Instance> change) {
-    Lock lock = schemaLock.writeLock();
-    long startNanos = System.nanoTime();
-    while (!lock.tryLock()) {
-      if (System.nanoTime() - startNanos > MAX_LOCK_POLL_TIME.toNanos()) {
-        lock.lock();
-        break;
-      }
-      Uninterruptibles.sleepUninterruptibly(LOCK_POLL_INTERVAL);
-    }
-    try {
-      var _ = change.get();
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  private static <T> T runLocked(Lock lock, Supplier<T> action) {
-    lock.lock();
-    try {
-      return action.get();
-    } finally {
-      lock.unlock();
     }
   }
 }

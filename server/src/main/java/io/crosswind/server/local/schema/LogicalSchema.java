@@ -14,9 +14,11 @@ import io.crosswind.server.local.querytree.InexactConstructs;
 import io.crosswind.server.local.querytree.QueryTree;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.NamedRelation;
+import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.ViewDefinition;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -207,5 +209,21 @@ public record LogicalSchema(
     return message.startsWith("relation \"%s.%s\" ".formatted(table.schema(), table.name()))
         || (table.schema().equals(DEFAULT_SCHEMA)
             && message.startsWith("relation \"%s\" ".formatted(table.name())));
+  }
+
+  /** Returns the views that {@code context} defines or drops, unless {@code schema} agrees. */
+  public Set<TableName> listChangedViews(QueryContext context) {
+    Set<TableName> names = new HashSet<>();
+    context.droppedViews().stream()
+        .map(ViewEditor::qualifyName)
+        .filter(name -> views().containsKey(name) || missingRelations().containsKey(name))
+        .forEach(names::add);
+    for (ViewDefinition view : context.views()) {
+      TableName name = ViewEditor.qualifyName(view.name());
+      if (!view.equals(describeRelation(name).view())) {
+        names.add(name);
+      }
+    }
+    return names;
   }
 }

@@ -177,7 +177,7 @@ public final class SchemaInstaller {
   /** Also drops the dependent views. */
   private void dropRelation(String kind, TableName name) {
     String sql = "DROP %s IF EXISTS %s CASCADE".formatted(kind, SqlText.quoteTableName(name));
-    SchemaOverlay.retryAfterDeadlock(() ->
+    DeadlockRetry.retryAfterDeadlock(() ->
         server.ownerPool.useConnection(
             new CancellationToken(),
             connection -> server.runCancellingBlockers(connection, () -> connection.execute(sql))));
@@ -253,7 +253,7 @@ public final class SchemaInstaller {
   private void createOrReplaceView(
       ViewDefinition definition, boolean isConfigured, LogicalSchema schema) {
     try {
-      SchemaOverlay.retryAfterDeadlock(() ->
+      DeadlockRetry.retryAfterDeadlock(() ->
           server.analysisPool.useConnection(
               new CancellationToken(),
               connection ->

@@ -42,7 +42,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -51,8 +50,6 @@ import java.util.stream.Stream;
  * only in the open transaction of one connection, which the caller rolls back.
  */
 public final class SchemaOverlay {
-  private static final String DEADLOCK_DETECTED = "40P01";
-  private static final int MAX_DEADLOCK_RETRY_COUNT = 10;
 
   private static final SessionSettings DEFINITION_SETTINGS =
       new SessionSettings(
@@ -128,23 +125,6 @@ public final class SchemaOverlay {
             installed.inexactConstructs());
   }
 
-  /** Returns the views that {@code context} defines or drops, unless {@code schema} agrees. */
-  public static Set<TableName> listChangedViews(LogicalSchema schema, QueryContext context) {
-    Set<TableName> names = new HashSet<>();
-    context.droppedViews().stream()
-        .map(ViewEditor::qualifyName)
-        .filter(
-            name -> schema.views().containsKey(name) || schema.missingRelations().containsKey(name))
-        .forEach(names::add);
-    for (ViewDefinition view : context.views()) {
-      TableName name = ViewEditor.qualifyName(view.name());
-      if (!view.equals(schema.describeRelation(name).view())) {
-        names.add(name);
-      }
-    }
-    return names;
-  }
-
   /** Returns the tables that have been configured since the submission of a query. */
   public static List<TableName> listAddedTables(Catalog catalog, QueryContext pinnedContext) {
     List<String> readNames =
@@ -171,26 +151,12 @@ public final class SchemaOverlay {
     hasStageViewTypes = true;
   }
 
-  /** An overlay locks views in another order than a statement that names several of them. */
-  public static <T> T retryAfterDeadlock(Supplier<T> action) {
-    for (int retryCount = 0; ; retryCount++) {
-      try {
-        return action.get();
-      } catch (QueryException failure) {
-        if (!failure.getError().sqlState().equals(DEADLOCK_DETECTED)
-            || retryCount == MAX_DEADLOCK_RETRY_COUNT) {
-          throw failure;
-        }
-      }
-    }
-  }
-
   /**
    * Drops the changed views and {@code restoredTables} with their dependents, and creates those
    * that remain defined.
    */
   public void applyViews(QueryContext context, List<TableName> restoredTables) {
-    Set<TableName> changedNames = listChangedViews(schema, context);
+    Set<TableName> changedNames = schema.listChangedViews(context);
     changedNames.addAll(restoredTables);
     Map<TableName, ViewDefinition> definitions = new HashMap<>();
     schema
@@ -425,7 +391,7 @@ public final class SchemaOverlay {
       createdViews.put(name, new CreatedView(view, sql));
     } catch (QueryException failure) {
       if (failure.getError().kind() != QueryError.Kind.PERMANENT
-          || failure.getError().sqlState().equals(DEADLOCK_DETECTED)
+          || failure.getError().sqlState().equals(DeadlockRetry.DEADLOCK_DETECTED)
           || LocalServer.isDdlConflict(failure)) {
         throw failure;
       }

@@ -1,5 +1,7 @@
 package io.crosswind.server.sql.session;
 
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.QueryClock;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.query.ResultColumn;
@@ -100,5 +102,19 @@ public final class Portal {
     if (rows != null) {
       rows.close();
     }
+  }
+
+  static BitSet expandFormats(List<Boolean> formats, List<ResultColumn> columns) {
+    if (formats.size() > 1 && formats.size() != columns.size()) {
+      throw new QueryException(
+          SqlState.PROTOCOL_VIOLATION,
+          "bind message has %d result formats but query has %d columns"
+              .formatted(formats.size(), columns.size()));
+    }
+    var binaryColumns = new BitSet();
+    for (int column = 0; column < columns.size() && !formats.isEmpty(); column++) {
+      binaryColumns.set(column, formats.get(column % formats.size()));
+    }
+    return binaryColumns;
   }
 }

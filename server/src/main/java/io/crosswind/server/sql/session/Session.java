@@ -24,7 +24,6 @@ import io.crosswind.server.sql.parser.StatementParser;
 import io.crosswind.server.sql.parser.TokenCursor;
 import io.crosswind.server.sql.temporary.ImportedTypeOids;
 import io.crosswind.server.sql.temporary.TableEditor;
-import io.crosswind.server.sql.temporary.TemporaryTables;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -44,14 +43,13 @@ public final class Session implements AutoCloseable {
       QueryError.of(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
 
   static final int TEXT_OID = 25;
-  private static final String SQL_STATE_WARNING = "01000";
 
   private final QueryDispatcher dispatcher;
   private final Client client;
-  private final Consumer<Notice> notices;
-  private final SessionParameters initialParameters;
   private final SessionObjects objects;
   private final Transaction transaction;
+  private final QueryStarter queryStarter;
+  private final StateChanger stateChanger;
   private final ViewWriter viewWriter;
   private final TableWriter tableWriter;
   private final ImportedTypeOids importedTypeOids;
@@ -67,9 +65,8 @@ public final class Session implements AutoCloseable {
       Consumer<Notice> notices) {
     this.dispatcher = dispatcher;
     this.client = client;
-    this.notices = notices;
     objects = new SessionObjects(dispatcher.createMemoryAccount(client));
-    initialParameters = dispatcher.createParameters(client, startupParameters);
+    SessionParameters initialParameters = dispatcher.createParameters(client, startupParameters);
 
     viewWriter = dispatcher.createViewWriter(client, notices);
     transaction =
@@ -80,6 +77,9 @@ public final class Session implements AutoCloseable {
             objects,
             viewWriter::commitViews,
             viewWriter.views()::isConfigured);
+    queryStarter = new QueryStarter(dispatcher, client, transaction, notices);
+    stateChanger =
+        new StateChanger(initialParameters, transaction, objects, dispatcher.getEvaluator());
     importedTypeOids = new ImportedTypeOids(dispatcher.getEvaluator());
     tableWriter =
         new TableWriter(
@@ -279,7 +279,7 @@ public final class Session implements AutoCloseable {
     if (prepared.query() != null) {
       allValues.addAll(transaction.getTables().formatArrays(prepared.getQuery().temporaryTables()));
     }
-    BitSet binaryColumns = expandFormats(formats, columns);
+    BitSet binaryColumns = Portal.expandFormats(formats, columns);
     var portal =
         new Portal(
             prepared,
@@ -354,7 +354,7 @@ public final class Session implements AutoCloseable {
           case Statement.Declare declare -> Optional.of(declareCursor(portal, declare));
           case Statement.TransactionControl control ->
               Optional.of(transaction.executeControl(control));
-          case Statement.StateChange change -> Optional.of(changeState(change));
+          case Statement.StateChange change -> Optional.of(stateChanger.changeState(change));
           case Statement.TableWrite write ->
               Optional.of(
                   tableWriter.executeWrite(
@@ -447,7 +447,8 @@ public final class Session implements AutoCloseable {
                   portal.prepared.context(),
                   request);
       if (limitedQuery.isPresent()) {
-        portal.startRows(startQuery(portal, limitedQuery.get()));
+        portal.startRows(
+            queryStarter.startQuery(portal, limitedQuery.get(), receivedNanos, request));
         readLimit = Long.MAX_VALUE;
       }
     }
@@ -472,10 +473,11 @@ public final class Session implements AutoCloseable {
           SessionFunctions.evaluateCalls(
               calls,
               portal.parameterValues,
-              this::changeState,
+              stateChanger::changeState,
               name -> dispatcher.getEvaluator().readParameter(name, getParameters()));
       case Statement.Explain explain -> {
-        QueryRequest query = createRequest(portal, portal.prepared.getQuery());
+        QueryRequest query =
+            queryStarter.createRequest(portal, portal.prepared.getQuery(), receivedNanos, request);
         List<String> lines = dispatcher.explainQuery(client, query, explain.isAnalyze(), request);
         yield RowStream.ofRows(1, lines.stream().map(List::of).toList());
       }
@@ -489,67 +491,9 @@ public final class Session implements AutoCloseable {
                 (name, value) -> rows.add(List.of(SessionParameters.getDisplayName(name), value)));
         yield RowStream.ofRows(2, rows);
       }
-      default -> startQuery(portal, portal.prepared.getQuery());
+      default ->
+          queryStarter.startQuery(portal, portal.prepared.getQuery(), receivedNanos, request);
     };
-  }
-
-  private RowStream startQuery(Portal portal, AnalyzedQuery query) {
-    Consumer<String> reporter =
-        message -> {
-          if (getParameters().areNoticesEnabled()) {
-            notices.accept(new Notice("NOTICE", SqlState.SUCCESSFUL_COMPLETION, message));
-          }
-        };
-    transaction
-        .getClock()
-        .recordQuery(query, portal.getStatement() instanceof Statement.TableWrite);
-    var cancellation = new CancellationToken();
-    try (var _ = RowStream.forwardCancellation(request, cancellation)) {
-      return dispatcher.startQuery(
-          client,
-          createRequest(portal, query),
-          transaction.getTables(),
-          portal,
-          cancellation,
-          reporter,
-          message -> notices.accept(new Notice("WARNING", SQL_STATE_WARNING, message)));
-    }
-  }
-
-  private QueryRequest createRequest(Portal portal, AnalyzedQuery query) {
-    // A plan binds the parameter 'now', but a query that reads no source has none.
-    var days =
-        new RelativeDays(
-            dispatcher.getEvaluator().getDatabase(),
-            portal.getSettings(),
-            portal.clock.transactionTime(),
-            /* replacesNow= */ query.tables().isEmpty());
-    QueryRequest created =
-        dispatcher.createRequest(
-            client,
-            portal.parameters,
-            query,
-            portal
-                .prepared
-                .context()
-                .withOutputFormat(
-                    portal.byteaColumns,
-                    portal.getStatement() instanceof Statement.TableWrite,
-                    portal.includesText),
-            days.replaceInParameters(portal.parameterValues, query),
-            receivedNanos,
-            request);
-    List<String> skippedSources = created.origin().skippedSources();
-    if (!skippedSources.isEmpty()) {
-      notices.accept(
-          new Notice(
-              "WARNING",
-              SQL_STATE_WARNING,
-              "the result lacks the partitions of unreachable sources: skipped_sources="
-                  + String.join(",", skippedSources)));
-    }
-    return new QueryRequest(
-        created.origin().withClock(portal.clock), created.query(), created.parameterValues());
   }
 
   private String declareCursor(Portal portal, Statement.Declare declare) {
@@ -572,7 +516,7 @@ public final class Session implements AutoCloseable {
   private Portal openCursor(
       String name, PreparedStatement select, Portal origin, boolean isBinary) {
     List<ResultColumn> columns = select.getQuery().columns();
-    BitSet binaryColumns = expandFormats(List.of(isBinary), columns);
+    BitSet binaryColumns = Portal.expandFormats(List.of(isBinary), columns);
     Portal cursor =
         addPortal(
             name,
@@ -585,7 +529,9 @@ public final class Session implements AutoCloseable {
                 binaryColumns));
     List<Integer> unparsableColumns =
         BinaryColumnRewriter.selectColumns(
-            columns, expandFormats(List.of(true), columns), dispatcher.getEvaluator().getCatalog());
+            columns,
+            Portal.expandFormats(List.of(true), columns),
+            dispatcher.getEvaluator().getCatalog());
     cursor.isCursor = true;
     cursor.includesText =
         !unparsableColumns.isEmpty() && BinaryColumnRewriter.canSendAllTypes(select.getQuery());
@@ -650,73 +596,6 @@ public final class Session implements AutoCloseable {
     return rowCount < maxRowCount
         ? Optional.of("FETCH " + portal.fetchedRowCount)
         : Optional.empty();
-  }
-
-  private String changeState(Statement.StateChange statement) {
-    return switch (statement) {
-      case Statement.NoOperation(String commandTag) -> commandTag;
-      case Statement.SetParameter set -> {
-        String value = set.value();
-        String newValue =
-            value == null
-                ? initialParameters.findAssignedValue(set.name())
-                : ParameterRules.normalizeValue(
-                    set.name(), value, getParameters(), dispatcher.getEvaluator());
-        transaction.changeParameters(
-            values -> values.withValue(set.name(), newValue),
-            set.isLocal() || set.name().equals(SessionParameters.READ_ONLY));
-        yield set.commandTag();
-      }
-      case Statement.ResetAll _ -> {
-        boolean wasReadOnly = transaction.isReadOnly();
-        transaction.changeParameters(_ -> initialParameters, false);
-        transaction.setReadOnly(wasReadOnly);
-        yield "RESET";
-      }
-      case Statement.DiscardAll _ -> {
-        if (getStatus() != TransactionStatus.IDLE) {
-          throw new QueryException(
-              SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
-        }
-        objects.closeAllPortals();
-        objects.removeAllStatements();
-        transaction.changeParameters(_ -> initialParameters, false);
-        transaction.changeTables(TemporaryTables.EMPTY);
-        yield "DISCARD ALL";
-      }
-      case Statement.Close(String cursor) when cursor != null -> {
-        objects.getPortal(cursor);
-        objects.closePortal(cursor);
-        yield "CLOSE CURSOR";
-      }
-      case Statement.Close _ -> {
-        objects.closeAllPortals();
-        yield "CLOSE CURSOR ALL";
-      }
-      case Statement.Deallocate(String name) when name != null -> {
-        objects.getStatement(name);
-        objects.removeStatement(name);
-        yield "DEALLOCATE";
-      }
-      case Statement.Deallocate _ -> {
-        objects.removeAllStatements();
-        yield "DEALLOCATE ALL";
-      }
-    };
-  }
-
-  private static BitSet expandFormats(List<Boolean> formats, List<ResultColumn> columns) {
-    if (formats.size() > 1 && formats.size() != columns.size()) {
-      throw new QueryException(
-          SqlState.PROTOCOL_VIOLATION,
-          "bind message has %d result formats but query has %d columns"
-              .formatted(formats.size(), columns.size()));
-    }
-    var binaryColumns = new BitSet();
-    for (int column = 0; column < columns.size() && !formats.isEmpty(); column++) {
-      binaryColumns.set(column, formats.get(column % formats.size()));
-    }
-    return binaryColumns;
   }
 
   private static List<ResultColumn> createTextColumns(String... names) {

@@ -22,6 +22,7 @@ import io.crosswind.server.sql.temporary.ImportedTypeOids;
 import io.crosswind.server.sql.temporary.ParsedColumns;
 import io.crosswind.server.sql.temporary.TableEditor;
 import io.crosswind.server.sql.temporary.TableEditor.Effect;
+import io.crosswind.server.sql.temporary.TableRowCollector;
 import io.crosswind.server.sql.temporary.TemporaryTable;
 import io.crosswind.server.sql.temporary.TemporaryTables;
 import io.crosswind.server.sql.temporary.UtilityExpressions;
@@ -241,7 +242,7 @@ final class TableWriter {
       Consumer<RowSink> queryRows) {
     List<String> types =
         portal.prepared.getQuery().columns().stream().map(column -> column.type().name()).toList();
-    var collector = new TableEditor.RowCollector();
+    var collector = new TableRowCollector();
     try (MemoryAccount memory = memoryAccounts.get()) {
       AnalyzedQuery query = portal.prepared.getQuery();
       String boundClause = conflictClause;
@@ -375,8 +376,8 @@ final class TableWriter {
                 : table.columns().size() - table.schema().generatedColumns().size(),
             copy.isBinary());
     try (MemoryAccount memory = memoryAccounts.get()) {
-      byte[] data = memory.readBytes(input, TableEditor.MAX_BYTE_COUNT + 1);
-      TableEditor.checkSize(data.length);
+      byte[] data = memory.readBytes(input, TableRowCollector.MAX_BYTE_COUNT + 1);
+      TableRowCollector.checkSize(data.length);
       // Spreadsheets save a byte order mark, which PostgreSQL would take for a part of the first
       // value.
       int start =
@@ -528,7 +529,7 @@ final class TableWriter {
 
   private void storeTable(TemporaryTables previous, TemporaryTable table) {
     TemporaryTables tables = previous.withTable(table.name(), table);
-    TableEditor.checkSize(tables.countBytes());
+    TableRowCollector.checkSize(tables.countBytes());
     transaction.changeTables(tables);
     transaction.advanceSequences(table.sequenceStates());
   }

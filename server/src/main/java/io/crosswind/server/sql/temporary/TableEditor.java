@@ -11,7 +11,6 @@ import io.crosswind.planner.schema.QueryClock;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.ValueType;
-import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.dependency.DependencyCheck;
 import io.crosswind.server.lexer.SqlLexer;
@@ -56,7 +55,6 @@ public record TableEditor(
     @Nullable QueryClock clock,
     CancellationToken cancellation,
     Consumer<List<SequenceState>> onFailedWrite) {
-  public static final int MAX_BYTE_COUNT = 32 << 20;
   private static final Pattern CHECK_CONSTRAINT =
       Pattern.compile(
           "ALTER TABLE %1$s ADD CONSTRAINT %1$s CHECK ".formatted("(?:\"[^\"]*+\"|[^\" ])++"));
@@ -94,23 +92,6 @@ public record TableEditor(
 
   public record Outcome(TemporaryTable table, List<String> commandTags) {}
 
-  /** Collects the rows of a table, up to the limit. */
-  public static final class RowCollector implements Consumer<Batch> {
-    private final List<Batch> batches = new ArrayList<>();
-    private long byteCount;
-
-    @Override
-    public void accept(Batch batch) {
-      byteCount += batch.getByteCount();
-      checkSize(byteCount);
-      batches.add(batch);
-    }
-
-    public ConstantRows toRows(int columnCount) {
-      return ConstantRows.of(batches, columnCount);
-    }
-  }
-
   public TableEditor withClock(@Nullable QueryClock newClock) {
     return new TableEditor(evaluator, user, parameters, newClock, cancellation, onFailedWrite);
   }
@@ -129,15 +110,6 @@ public record TableEditor(
   public static boolean hasCheckConstraint(TemporaryTable table) {
     return table.schema().constraintStatements().stream()
         .anyMatch(sql -> CHECK_CONSTRAINT.matcher(sql).lookingAt());
-  }
-
-  public static void checkSize(long byteCount) {
-    if (byteCount > MAX_BYTE_COUNT) {
-      throw new QueryException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the temporary tables of a session are limited to %d MiB"
-              .formatted(MAX_BYTE_COUNT >> 20));
-    }
   }
 
   /**
@@ -601,7 +573,7 @@ public record TableEditor(
         ExactText.createLocal(catalog)
             .wrapStatement(
                 "TABLE " + TemporaryTable.formatSqlName(definition.name()), schema.columnTypes());
-    var collector = new RowCollector();
+    var collector = new TableRowCollector();
     pipeline.executePipeline(List.of(Command.of(select).withOutput(collector)));
     return new TemporaryTable(
         schema,
