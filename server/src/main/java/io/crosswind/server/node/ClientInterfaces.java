@@ -1,13 +1,10 @@
 package io.crosswind.server.node;
 
 import io.crosswind.planner.schema.Catalog;
-import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.cluster.membership.Membership;
-import io.crosswind.server.cluster.view.ViewStore;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeCertificate;
 import io.crosswind.server.config.NodeConfig;
-import io.crosswind.server.config.SourceConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.http.HttpServer;
 import io.crosswind.server.local.LocalDatabase;
@@ -24,12 +21,10 @@ import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 
 /** A node's SQL and HTTP ports, with the users and the audit log that they share. */
@@ -45,31 +40,28 @@ final class ClientInterfaces implements AutoCloseable {
   private final List<Runnable> closeActions = new ArrayList<>();
   private volatile BooleanSupplier hasDownloads = () -> false;
 
-  /** Reads the users file. No port is open before {@link #start}. */
+  /** No port is open before {@link #start}. */
   ClientInterfaces(
       Supplier<ClusterConfig> config,
-      Path dataDirectory,
+      SqlServices sqlServices,
       QueryService queryService,
       LocalDatabase localDatabase,
-      ViewStore viewStore,
-      SpoolFactory spoolFactory,
       Supplier<ClusterStatus> clusterStatus,
       PrometheusMeterRegistry metrics) {
     this.metrics = metrics;
     this.config = config;
     this.clusterStatus = clusterStatus;
-    accessControl =
-        new AccessControl(
-            config.get().security().usersFile(),
-            dataDirectory.resolve("audit.log"),
-            () ->
-                config.get().sources().stream()
-                    .map(SourceConfig::name)
-                    .collect(Collectors.toSet()));
-    views = new ViewCatalog(config, localDatabase, viewStore, accessControl);
+    accessControl = sqlServices.accessControl();
+    views = sqlServices.views();
     dispatcher =
         new QueryDispatcher(
-            config, queryService, localDatabase, views, spoolFactory, accessControl, clusterStatus);
+            config,
+            queryService,
+            localDatabase,
+            views,
+            sqlServices.requests(),
+            accessControl,
+            clusterStatus);
   }
 
   /** Returns a registry that gets what is recorded on the global one from now on. */

@@ -16,6 +16,7 @@ import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.engine.Engine;
 import io.crosswind.server.exchange.TcpExchange;
+import io.crosswind.server.execution.coordinator.ClusterAnalysisServices;
 import io.crosswind.server.execution.coordinator.Coordinator;
 import io.crosswind.server.execution.coordinator.CoordinatorServices;
 import io.crosswind.server.execution.coordinator.HedgeBudget;
@@ -160,33 +161,39 @@ public final class Node implements AutoCloseable {
                             new CancellationToken())
                         .getFirstRow()
                         .getString(0));
-    coordinator =
-        new Coordinator(
-            new CoordinatorServices(
-                () -> config,
-                exchange,
-                membership,
-                cluster.getQueryLog(),
-                resultStore,
-                catalogService,
-                localDatabase,
-                timeZones,
-                new NodeCompatibility(membership, timeZones),
-                telemetry,
-                admission,
-                worker,
-                new HedgeBudget()));
-
+    var services =
+        new CoordinatorServices(
+            () -> config,
+            exchange,
+            membership,
+            cluster.getQueryLog(),
+            resultStore,
+            catalogService,
+            localDatabase,
+            timeZones,
+            new NodeCompatibility(membership, timeZones),
+            telemetry,
+            admission,
+            worker,
+            new HedgeBudget());
+    var sqlServices =
+        SqlServices.create(
+            () -> config,
+            dataDirectory,
+            new ClusterAnalysisServices(services),
+            localDatabase,
+            cluster.getViewStore(),
+            spoolFactory,
+            telemetry::getClusterStatus);
+    coordinator = new Coordinator(services, sqlServices.requests());
     closer.register(coordinator::close);
 
     clients =
         new ClientInterfaces(
             () -> config,
-            dataDirectory,
+            sqlServices,
             coordinator,
             localDatabase,
-            cluster.getViewStore(),
-            spoolFactory,
             telemetry::getClusterStatus,
             metrics);
     closer.register(clients::close);

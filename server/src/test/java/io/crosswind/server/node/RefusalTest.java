@@ -16,9 +16,11 @@ import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.exchange.TcpExchange;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.local.process.LocalOptions;
+import io.crosswind.server.query.AnalysisServices;
 import io.crosswind.server.query.QueryService;
 import io.crosswind.server.source.FakeMembership;
 import io.crosswind.server.telemetry.ClusterStatus;
+import java.lang.reflect.InvocationHandler;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -28,6 +30,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,15 +49,11 @@ class RefusalTest {
             1,
             "sources: [{name: s, region: r0, url: 'postgresql://reader@127.0.0.1/unused'}]\n");
     NodeConfig node = config.nodes().getFirst();
-    QueryService service =
-        Reflection.newProxy(
-            QueryService.class,
-            (_, method, _) -> {
-              if (method.getName().equals("setRequestBuilder")) {
-                return null;
-              }
-              throw new QueryException(QueryError.ofRefusal(sqlState, "refused", 2100));
-            });
+    InvocationHandler refusal =
+        (_, _, _) -> {
+          throw new QueryException(QueryError.ofRefusal(sqlState, "refused", 2100));
+        };
+    Supplier<ClusterStatus> status = () -> new ClusterStatus(List.of(), List.of(), List.of());
     try (var database =
             LocalDatabase.start(
                 new LocalOptions(directory.resolve("postgres"), null, 1, 1 << 20, "UTC"));
@@ -62,12 +61,17 @@ class RefusalTest {
         var clients =
             new ClientInterfaces(
                 () -> config,
-                directory,
-                service,
+                SqlServices.create(
+                    () -> config,
+                    directory,
+                    Reflection.newProxy(AnalysisServices.class, refusal),
+                    database,
+                    Reflection.newProxy(ViewStore.class, (_, _, _) -> null),
+                    new SpoolFactory(directory, 1 << 20, 0),
+                    status),
+                Reflection.newProxy(QueryService.class, refusal),
                 database,
-                Reflection.newProxy(ViewStore.class, (_, _, _) -> null),
-                new SpoolFactory(directory, 1 << 20, 0),
-                () -> new ClusterStatus(List.of(), List.of(), List.of()),
+                status,
                 ClientInterfaces.createMetrics());
         HttpClient http = HttpClient.newHttpClient()) {
       database.installCatalog(

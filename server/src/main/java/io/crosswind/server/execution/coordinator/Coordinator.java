@@ -8,33 +8,26 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
-import io.crosswind.planner.schema.UserType;
 import io.crosswind.server.admission.LinkBacklogReporter;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.cluster.querylog.SavedQuery;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.PinnedTable;
-import io.crosswind.server.query.AnalyzedQuery;
-import io.crosswind.server.query.ClientQuery;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.QueryService;
 import io.crosswind.server.query.QueryState;
 import io.crosswind.server.query.RequestBuilder;
-import io.crosswind.server.query.RestoredCatalog;
 import io.crosswind.server.query.ResultPage;
 import io.crosswind.server.query.RunningQuery;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts queries on this node, and takes over those of nodes that have failed. */
@@ -50,13 +43,14 @@ public final class Coordinator implements QueryService, AutoCloseable {
   private final ReportRouter reportRouter;
   private final QueryDirectory directory;
   private final SupersessionMonitor supersessionMonitor;
-  private volatile @Nullable RequestBuilder requestBuilder;
+  private final RequestBuilder requestBuilder;
 
   /** An attempt that is executing while the log saves its query. */
   private record Submission(QueryAttempt attempt, CompletableFuture<SavedQuery> save) {}
 
-  public Coordinator(CoordinatorServices services) {
+  public Coordinator(CoordinatorServices services, RequestBuilder requestBuilder) {
     this.services = services;
+    this.requestBuilder = requestBuilder;
     linkReporter =
         new LinkBacklogReporter(services.exchange(), services.membership(), services.admission());
     reportRouter = new ReportRouter(services.exchange());
@@ -66,7 +60,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
     services
         .queryLog()
         .onTakeover(
-            new QueryTakeover(services, this::buildRequest, this::startTakeover)::takeOverQuery);
+            new QueryTakeover(services, requestBuilder, this::startTakeover)::takeOverQuery);
   }
 
   @VisibleForTesting
@@ -159,18 +153,8 @@ public final class Coordinator implements QueryService, AutoCloseable {
   }
 
   @Override
-  public List<QueryReport> listReports(@Nullable String user, int maxCount) {
-    return services.queryLog().listRecentReports(user, maxCount);
-  }
-
-  @Override
   public Optional<QueryReport> findSubmission(String user, String idempotencyKey) {
     return services.queryLog().findSubmission(user, idempotencyKey).map(SavedQuery::report);
-  }
-
-  @Override
-  public void setRequestBuilder(RequestBuilder builder) {
-    requestBuilder = builder;
   }
 
   @Override
@@ -189,30 +173,6 @@ public final class Coordinator implements QueryService, AutoCloseable {
   @Override
   public void cancelQuery(String id) {
     directory.cancelQuery(id);
-  }
-
-  @Override
-  public AnalyzedQuery admitAnalysis(String user, Supplier<AnalyzedQuery> analysis) {
-    try {
-      return services.admission().admitAnalysis(user, analysis);
-    } catch (QueryException failure) {
-      throw countRefusal(failure);
-    }
-  }
-
-  @Override
-  public void refreshSchema(String sql) {
-    services.catalogService().refreshMentionedSources(sql);
-  }
-
-  @Override
-  public void refreshEnums(Set<UserType> enums) {
-    services.catalogService().refreshEnums(enums);
-  }
-
-  @Override
-  public RestoredCatalog restoreCatalog(List<PinnedTable> pinnedTables) {
-    return services.catalogService().restoreCatalog(pinnedTables);
   }
 
   @Override
@@ -242,11 +202,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
                 .formatted(services.queryLog().describeQuorum()));
   }
 
-  private QueryRequest buildRequest(ClientQuery query, Instant submissionTime) {
-    return Objects.requireNonNull(requestBuilder).buildRequest(query, submissionTime);
-  }
-
-  private static QueryException countRefusal(QueryException failure) {
+  static QueryException countRefusal(QueryException failure) {
     if (failure.getError().retryAfterMillis() > 0) {
       QueryMetrics.recordRefusal(failure.getError());
     }
@@ -418,7 +374,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
       AdoptableStages adoptable) {
     QueryAttempt attempt =
         new QueryAttempt(
-            savedReport, isStored, query, reservation, services, reportRouter, this::buildRequest);
+            savedReport, isStored, query, reservation, services, reportRouter, requestBuilder);
     directory.addAttempt(attempt);
     try {
       attempt.start(adoptable);

@@ -5,7 +5,6 @@ import com.google.common.base.Suppliers;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
-import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.lexer.SqlFragment;
@@ -41,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The one path from a client to the query service. It checks grants and writes the audit log. */
 public final class QueryDispatcher {
-  private static final int MAX_LISTED_QUERY_COUNT = 1000;
 
   /** Low enough that the copies which decoding and analysis make of a request also fit. */
   private static final int HEAP_BYTES_PER_CLIENT_BYTE = 16;
@@ -64,7 +62,7 @@ public final class QueryDispatcher {
       QueryService queryService,
       LocalDatabase database,
       ViewCatalog views,
-      SpoolFactory spoolFactory,
+      RequestFactory requests,
       AccessControl accessControl,
       Supplier<ClusterStatus> clusterStatus) {
     this.config = config;
@@ -73,12 +71,8 @@ public final class QueryDispatcher {
     this.accessControl = accessControl;
     this.views = views;
     this.clusterStatus = clusterStatus;
-    evaluator = new LocalEvaluator(database, spoolFactory);
-    var systemTables =
-        new SystemTables(user -> listReports(user, MAX_LISTED_QUERY_COUNT), clusterStatus);
-    requests =
-        new RequestFactory(
-            config, queryService, database, views, accessControl, evaluator, systemTables);
+    this.requests = requests;
+    evaluator = requests.getEvaluator();
     unrecordedGrantCheck =
         new UnrecordedGrantCheck(
             views::isBarrierView, database, requests::analyzeWithGrants, accessControl);
@@ -87,8 +81,6 @@ public final class QueryDispatcher {
             () -> evaluator.readServerParameter("server_version", createDefaultSettings()));
     database.addSetupStatement(SystemTables.formatDefinitions());
     database.addSetupStatement(OutputSettings.FORMAT_FUNCTION_SQL);
-
-    queryService.setRequestBuilder(requests::rebuildRequest);
   }
 
   public MemoryAccount createMemoryAccount(Client client) {
@@ -147,7 +139,7 @@ public final class QueryDispatcher {
 
   /** Returns the recent queries that the client may see, newest first. */
   public List<QueryReport> listReports(Client client, long maxCount) {
-    return listReports(accessControl.getUser(client), maxCount);
+    return requests.listReports(accessControl.getUser(client), maxCount);
   }
 
   /** Returns the query that the client's user has submitted with {@code idempotencyKey}. */
@@ -319,12 +311,6 @@ public final class QueryDispatcher {
         new Submitter(
             accessControl.getUser(client).describeAccess(request.query().relations()),
             id -> recordQuery(event, client, request.query(), id)));
-  }
-
-  private List<QueryReport> listReports(User user, long maxCount) {
-    return queryService.listReports(
-        user.isAdmin() ? null : user.getOwnerKey(),
-        (int) Math.min(maxCount, MAX_LISTED_QUERY_COUNT));
   }
 
   private void recordQuery(String event, Client client, AnalyzedQuery query, String id) {

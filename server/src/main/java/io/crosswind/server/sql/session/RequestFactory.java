@@ -9,6 +9,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.UserType;
+import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.FairExecutor;
 import io.crosswind.server.concurrent.FairSemaphore;
@@ -18,11 +19,13 @@ import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.local.querytree.TreeSizeLimit;
 import io.crosswind.server.local.schema.UnavailableRelationException;
+import io.crosswind.server.query.AnalysisServices;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.ClientQuery;
 import io.crosswind.server.query.QueryContext;
+import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
-import io.crosswind.server.query.QueryService;
+import io.crosswind.server.query.RequestBuilder;
 import io.crosswind.server.query.RestoredCatalog;
 import io.crosswind.server.query.ViewDefinition;
 import io.crosswind.server.security.AccessControl;
@@ -35,6 +38,7 @@ import io.crosswind.server.sql.parser.Statement;
 import io.crosswind.server.sql.systemcatalog.CatalogRewriter;
 import io.crosswind.server.sql.systemcatalog.SystemTables;
 import io.crosswind.server.sql.view.ViewCatalog;
+import io.crosswind.server.telemetry.ClusterStatus;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +50,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Analyzes a client's query, checks its grants, and builds the request that a coordinator runs. */
-final class RequestFactory {
+public final class RequestFactory implements RequestBuilder {
+  private static final int MAX_LISTED_QUERY_COUNT = 1000;
+
   /**
    * The errors that an outdated catalog can cause: an undefined table, column, type or function, a
    * type that does not fit, a missing key, an invalid literal such as a new enum label, and a
@@ -76,28 +82,39 @@ final class RequestFactory {
               /* reservedPermitCount= */ 0));
 
   private final Supplier<ClusterConfig> config;
-  private final QueryService queryService;
+  private final AnalysisServices services;
   private final LocalDatabase database;
   private final ViewCatalog views;
   private final AccessControl accessControl;
   private final LocalEvaluator evaluator;
   private final SystemTables systemTables;
 
-  RequestFactory(
+  public RequestFactory(
       Supplier<ClusterConfig> config,
-      QueryService queryService,
+      AnalysisServices services,
       LocalDatabase database,
       ViewCatalog views,
       AccessControl accessControl,
-      LocalEvaluator evaluator,
-      SystemTables systemTables) {
+      SpoolFactory spoolFactory,
+      Supplier<ClusterStatus> clusterStatus) {
     this.config = config;
-    this.queryService = queryService;
+    this.services = services;
     this.database = database;
     this.views = views;
     this.accessControl = accessControl;
-    this.evaluator = evaluator;
-    this.systemTables = systemTables;
+    evaluator = new LocalEvaluator(database, spoolFactory);
+    systemTables =
+        new SystemTables(user -> listReports(user, MAX_LISTED_QUERY_COUNT), clusterStatus);
+  }
+
+  LocalEvaluator getEvaluator() {
+    return evaluator;
+  }
+
+  List<QueryReport> listReports(User user, long maxCount) {
+    return services.listReports(
+        user.isAdmin() ? null : user.getOwnerKey(),
+        (int) Math.min(maxCount, MAX_LISTED_QUERY_COUNT));
   }
 
   AnalyzedQuery analyzeQuery(
@@ -139,7 +156,7 @@ final class RequestFactory {
     AnalyzedQuery query;
     try {
       query =
-          queryService.admitAnalysis(
+          services.admitAnalysis(
               user,
               () ->
                   cancellation.runWithStatementTimeout(
@@ -218,7 +235,7 @@ final class RequestFactory {
       ClientQuery origin, String sql, List<Integer> parameterTypeOids) {
     List<PinnedTable> pinnedTables = origin.context().pinnedTables();
     RestoredCatalog restored =
-        pinnedTables.isEmpty() ? null : queryService.restoreCatalog(pinnedTables);
+        pinnedTables.isEmpty() ? null : services.restoreCatalog(pinnedTables);
     return runAnalysis(
         origin.user(),
         ADMITTED_QUERY_QUEUE_MILLIS,
@@ -274,8 +291,7 @@ final class RequestFactory {
                 ? failure.getError().message().replaceFirst("(?s).*source \"([^\"]*)\".*", "$1")
                 : "";
         cancellation.awaitTask(() ->
-            queryService.refreshSchema(
-                String.join(" ", sql, settings.searchPath(), missingSource)));
+            services.refreshSchema(String.join(" ", sql, settings.searchPath(), missingSource)));
         hasLatestSchema = true;
         continue;
       }
@@ -285,7 +301,7 @@ final class RequestFactory {
               ? Set.of()
               : EnvironmentDependencies.findEnumeratedTypes(query.relation(), query.catalog());
       if (!enumeratedTypes.isEmpty()) {
-        cancellation.awaitTask(() -> queryService.refreshEnums(enumeratedTypes));
+        cancellation.awaitTask(() -> services.refreshEnums(enumeratedTypes));
         hasLatestLabels = true;
         continue;
       }
@@ -334,7 +350,8 @@ final class RequestFactory {
     };
   }
 
-  QueryRequest rebuildRequest(ClientQuery origin, Instant submissionTime) {
+  @Override
+  public QueryRequest buildRequest(ClientQuery origin, Instant submissionTime) {
     var days =
         new RelativeDays(
             database,

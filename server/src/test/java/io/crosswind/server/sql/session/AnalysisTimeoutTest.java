@@ -12,6 +12,7 @@ import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.local.process.LocalOptions;
+import io.crosswind.server.query.AnalysisServices;
 import io.crosswind.server.query.QueryService;
 import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.sql.evaluation.RowSink;
@@ -26,13 +27,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs statements while one method of the view store or of the query service blocks. */
+/** Runs statements while one method of the view store or of the analysis services blocks. */
 class AnalysisTimeoutTest {
   private LocalDatabase database;
 
@@ -60,12 +62,12 @@ class AnalysisTimeoutTest {
       throws IOException {
     var release = new CountDownLatch(1);
     InvocationHandler handler =
-        (proxy, method, arguments) -> {
+        (_, method, arguments) -> {
           if (method.getName().equals(blockedMethod) && !release.await(10, TimeUnit.SECONDS)) {
             throw new IllegalStateException("the statement has waited 10 s for " + blockedMethod);
           }
-          return method.isDefault()
-              ? InvocationHandler.invokeDefault(proxy, method, arguments)
+          return method.getName().equals("admitAnalysis")
+              ? ((Supplier<?>) arguments[1]).get()
               : new ViewSnapshot(0, List.of());
         };
     try (Session session = openSession(directory, handler)) {
@@ -93,15 +95,23 @@ class AnalysisTimeoutTest {
             List.of(),
             List.of(),
             Map.of()));
+    Supplier<ClusterStatus> status = () -> new ClusterStatus(List.of(), List.of(), List.of());
     var dispatcher =
         new QueryDispatcher(
             () -> config,
             Reflection.newProxy(QueryService.class, handler),
             database,
             views,
-            new SpoolFactory(directory.resolve("spill"), 1 << 20, 1 << 20),
+            new RequestFactory(
+                () -> config,
+                Reflection.newProxy(AnalysisServices.class, handler),
+                database,
+                views,
+                accessControl,
+                new SpoolFactory(directory.resolve("spill"), 1 << 20, 1 << 20),
+                status),
             accessControl,
-            () -> new ClusterStatus(List.of(), List.of(), List.of()));
+            status);
     return new Session(
         dispatcher,
         accessControl.createClient("ana", "sql", "127.0.0.1"),
