@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param position 1-based character index in the client's SQL text, or 0 if there is none
  * @param retryAfterMillis when the client should resubmit a refused query, or 0
  * @param cause null unless some code treats this error differently from others with its SQLSTATE
+ * @param source the source whose missing schema or failed check causes this error, if one does
  */
 public record QueryError(
     String sqlState,
@@ -17,7 +18,8 @@ public record QueryError(
     int position,
     long retryAfterMillis,
     Kind kind,
-    @Nullable Cause cause) {
+    @Nullable Cause cause,
+    @Nullable String source) {
 
   /** The errors that their SQLSTATE does not identify. */
   public enum Cause {
@@ -30,7 +32,9 @@ public record QueryError(
     /** The keys or rows that a statement sends to a source exceed the memory or the limit. */
     OVERSIZED_PARAMETERS,
     /** A partition has a row outside its declared values. */
-    PARTITION_GUARD
+    PARTITION_GUARD,
+    /** The result exceeds {@code limits.max_result_mb}, as it would under every plan. */
+    RESULT_LIMIT
   }
 
   /** What the coordinator can do about an error. */
@@ -53,7 +57,7 @@ public record QueryError(
       int position,
       long retryAfterMillis,
       Kind kind) {
-    this(sqlState, message, detail, hint, position, retryAfterMillis, kind, null);
+    this(sqlState, message, detail, hint, position, retryAfterMillis, kind, null, null);
   }
 
   public static QueryError ofCancellation(String message) {
@@ -88,21 +92,27 @@ public record QueryError(
 
   public QueryError withKind(Kind newKind) {
     return new QueryError(
-        sqlState, message, detail, hint, position, retryAfterMillis, newKind, cause);
+        sqlState, message, detail, hint, position, retryAfterMillis, newKind, cause, source);
   }
 
   public QueryError withCause(@Nullable Cause newCause) {
     return new QueryError(
-        sqlState, message, detail, hint, position, retryAfterMillis, kind, newCause);
+        sqlState, message, detail, hint, position, retryAfterMillis, kind, newCause, source);
+  }
+
+  public QueryError withSource(@Nullable String newSource) {
+    return new QueryError(
+        sqlState, message, detail, hint, position, retryAfterMillis, kind, cause, newSource);
   }
 
   public QueryError withMessage(String newMessage) {
     return new QueryError(
-        sqlState, newMessage, detail, hint, position, retryAfterMillis, kind, cause);
+        sqlState, newMessage, detail, hint, position, retryAfterMillis, kind, cause, source);
   }
 
   /** Drops a position that refers to other text than the client's. */
   public QueryError withoutPosition() {
-    return new QueryError(sqlState, message, detail, hint, 0, retryAfterMillis, kind, cause);
+    return new QueryError(
+        sqlState, message, detail, hint, 0, retryAfterMillis, kind, cause, source);
   }
 }

@@ -128,7 +128,10 @@ final class PartitionMerger {
     Optional<QueryError> error = check.map(PartitionCheck::error);
     if (error.isPresent()) {
       throw new QueryException(
-          error.get().withMessage("source \"%s\": %s".formatted(source, error.get().message())));
+          error
+              .get()
+              .withMessage("source \"%s\": %s".formatted(source, error.get().message()))
+              .withSource(source));
     }
     if (check.isEmpty() && !declaration.expressions().isEmpty()) {
       undescribedSources.add(source);
@@ -329,11 +332,13 @@ final class PartitionMerger {
 
   private QueryError getImportError(String source) {
     SourceState state = states.get(source);
-    return state != null && state.error() != null
-        ? state.error()
-        : QueryError.of(
-            SqlState.CANNOT_CONNECT_NOW,
-            "the schema of source \"%s\" has not been imported yet".formatted(source));
+    QueryError error =
+        state != null && state.error() != null
+            ? state.error()
+            : QueryError.of(
+                SqlState.CANNOT_CONNECT_NOW,
+                "the schema of source \"%s\" has not been imported yet".formatted(source));
+    return error.withSource(source);
   }
 
   private static String describeType(ValueType type) {

@@ -28,7 +28,8 @@ public final class SourceErrors {
         0,
         error.retryAfterMillis(),
         error.kind(),
-        error.equals(sourceError) ? null : QueryError.Cause.PARTITION_GUARD);
+        error.equals(sourceError) ? null : QueryError.Cause.PARTITION_GUARD,
+        null);
   }
 
   public static QueryError createTransientError(String sqlState, String message) {

@@ -102,7 +102,8 @@ final class Reports {
         error.position(),
         error.retryAfterMillis(),
         error.kind(),
-        error.cause());
+        error.cause(),
+        error.source());
   }
 
   private static SwitchReport shrinkSwitch(SwitchReport report) {

@@ -30,9 +30,6 @@ final class DataErrorRetry {
           "42602", // a cast of an invalid name to regconfig
           SqlState.PROGRAM_LIMIT_EXCEEDED); // chr, repeat
 
-  /** The size of the result is the same under every plan. */
-  private static final String RESULT_LIMIT_KEY = "limits.max_result_mb";
-
   private static final String ALL_REWRITES = "all";
   private static final Set<String> EARLY_EVALUATIONS =
       Set.of(Normalizer.FALLIBLE_PUSHDOWN, Rewrite.PARTIAL_AGGREGATION.getOptionName());
@@ -50,8 +47,7 @@ final class DataErrorRetry {
     boolean isUnsupportedValue =
         error.kind() == QueryError.Kind.PERMANENT
             && error.cause() == null
-            && VALUE_ERROR_STATES.contains(error.sqlState())
-            && !error.message().contains(RESULT_LIMIT_KEY);
+            && VALUE_ERROR_STATES.contains(error.sqlState());
     return (isUnsupportedValue || ERROR_CLASSES.stream().anyMatch(error.sqlState()::startsWith))
         && !request.options().disabledRewrites().contains(ALL_REWRITES);
   }

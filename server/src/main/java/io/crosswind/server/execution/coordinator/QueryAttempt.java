@@ -185,8 +185,11 @@ final class QueryAttempt {
           readByteCount += batch.getByteCount();
           if (readByteCount > maxResultMb << 20) {
             throw new QueryException(
-                SqlState.PROGRAM_LIMIT_EXCEEDED,
-                "the result exceeds limits.max_result_mb, which is %d".formatted(maxResultMb));
+                QueryError.of(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED,
+                        "the result exceeds limits.max_result_mb, which is %d"
+                            .formatted(maxResultMb))
+                    .withCause(QueryError.Cause.RESULT_LIMIT));
           }
           readRowCount += batch.rowCount();
           rowCount = readRowCount;

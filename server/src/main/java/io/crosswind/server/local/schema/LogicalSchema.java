@@ -157,7 +157,9 @@ public record LogicalSchema(
             null,
             0,
             0,
-            QueryError.Kind.PERMANENT);
+            QueryError.Kind.PERMANENT,
+            null,
+            cause.getError().source());
     missingRelations.put(name, error);
     return error;
   }

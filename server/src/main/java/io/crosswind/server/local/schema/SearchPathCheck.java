@@ -93,6 +93,7 @@ public final class SearchPathCheck {
                     SqlState.CANNOT_CONNECT_NOW,
                     "cannot resolve \"%s\", because source \"%s\" is on search_path and its schema has not been imported yet"
                         .formatted(relation.name(), laterSchemas.getFirst()))
+                .withSource(laterSchemas.getFirst())
                 .withKind(QueryError.Kind.PERMANENT));
       }
     }

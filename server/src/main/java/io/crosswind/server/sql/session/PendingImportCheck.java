@@ -11,6 +11,7 @@ import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.dialect.EnvironmentDependencies;
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.PendingImports;
@@ -61,18 +62,22 @@ final class PendingImportCheck {
         && new EnvironmentDependencies(query.relation(), settings)
             .usesDefaultCollation(query.catalog())) {
       throw new QueryException(
-          SqlState.CANNOT_CONNECT_NOW,
-          "the query depends on the default collation, which is unknown until source \"%s\" has been reached once or postgres.locale is set"
-              .formatted(pending.localeSources().getFirst()));
+          QueryError.of(
+                  SqlState.CANNOT_CONNECT_NOW,
+                  "the query depends on the default collation, which is unknown until source \"%s\" has been reached once or postgres.locale is set"
+                      .formatted(pending.localeSources().getFirst()))
+              .withSource(pending.localeSources().getFirst()));
     }
     pending
         .sourcesByTable()
         .forEach((table, sources) -> {
           if (query.tables().contains(table) && dependsOnWidening(query.relation(), table)) {
             throw new QueryException(
-                SqlState.CANNOT_CONNECT_NOW,
-                "the query depends on the exact column types of table \"%s\", which are unknown until source \"%s\" has been reached; cast integer columns to numeric and real columns to double precision"
-                    .formatted(table.name(), sources.getFirst()));
+                QueryError.of(
+                        SqlState.CANNOT_CONNECT_NOW,
+                        "the query depends on the exact column types of table \"%s\", which are unknown until source \"%s\" has been reached; cast integer columns to numeric and real columns to double precision"
+                            .formatted(table.name(), sources.getFirst()))
+                    .withSource(sources.getFirst()));
           }
         });
   }

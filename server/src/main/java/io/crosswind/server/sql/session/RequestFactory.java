@@ -1,5 +1,6 @@
 package io.crosswind.server.sql.session;
 
+import com.google.common.base.Strings;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Limit;
 import io.crosswind.planner.algebra.Relation.Project;
@@ -285,10 +286,9 @@ public final class RequestFactory implements RequestBuilder {
         if (hasLatestSchema || !STALE_CATALOG_STATES.contains(sqlState)) {
           throw failure;
         }
-        // The message of 57P03 names the source whose import is missing.
         String missingSource =
             sqlState.equals(SqlState.CANNOT_CONNECT_NOW)
-                ? failure.getError().message().replaceFirst("(?s).*source \"([^\"]*)\".*", "$1")
+                ? Strings.nullToEmpty(failure.getError().source())
                 : "";
         cancellation.awaitTask(() ->
             services.refreshSchema(String.join(" ", sql, settings.searchPath(), missingSource)));
