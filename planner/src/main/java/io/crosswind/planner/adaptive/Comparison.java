@@ -74,7 +74,7 @@ record Comparison(
       if (RemainingWork.getFinishedFraction(dispatched.progress()) == 0
           && newReads.contains(classifyReads(stage))) {
         overrunSeconds =
-            Math.max(overrunSeconds, attainedSeconds - stage.work().expected().idleSeconds());
+            Math.max(overrunSeconds, attainedSeconds - stage.work().expected().cpuSeconds());
       }
     }
     addLostTransfers(running, candidate, progress, lostSeconds);

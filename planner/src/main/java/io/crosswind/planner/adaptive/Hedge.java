@@ -85,7 +85,7 @@ public record Hedge(Plan running, ServerMove move, String reason) {
   public double sumIdleSeconds() {
     return running.stages().stream()
         .filter(stage -> stage.site().equals(move.origin()))
-        .mapToDouble(stage -> stage.work().expected().idleSeconds())
+        .mapToDouble(stage -> stage.work().expected().cpuSeconds())
         .sum();
   }
 
@@ -140,8 +140,8 @@ public record Hedge(Plan running, ServerMove move, String reason) {
       // The server's load includes this very statement.
       LoadState others =
           load.findScheduledScan(work)
-              .map(scan -> load.removeScan(scan.table(), work.idleSeconds()))
-              .orElseGet(() -> load.withBacklog(load.backlog().removeStage(work.idleSeconds())));
+              .map(scan -> load.removeScan(scan.table(), work.cpuSeconds()))
+              .orElseGet(() -> load.withBacklog(load.backlog().removeStage(work.cpuSeconds())));
       double expectedSeconds =
           others.predictSeconds(work)
               + costModel.predictStageSeconds(
@@ -151,7 +151,7 @@ public record Hedge(Plan running, ServerMove move, String reason) {
       double fraction = RemainingWork.getFinishedFraction(dispatched.progress());
       if (fraction > RemainingWork.MIN_SCAN_SAMPLE_FRACTION) {
         expectedSeconds *=
-            Math.min(1, fraction + Operation.Chunking.CHUNK_SECONDS / work.idleSeconds());
+            Math.min(1, fraction + Operation.Chunking.CHUNK_SECONDS / work.cpuSeconds());
         logDeviation = Math.min(logDeviation, MEASURED_LOG_DEVIATION);
       }
       // The less the work is known, the heavier is the tail of its errors.

@@ -105,7 +105,7 @@ public record DiskState(
   public Optional<PageReads> findScheduledScan(WorkEstimate.Work work) {
     return work.findChunkedScan()
         .filter(scan ->
-            work.idleSeconds() + predictReadSeconds(scan) > Operation.Chunking.CHUNK_SECONDS);
+            work.cpuSeconds() + predictReadSeconds(scan) > Operation.Chunking.CHUNK_SECONDS);
   }
 
   /**
@@ -123,7 +123,7 @@ public record DiskState(
             scanSeconds += findScheduledScan(work).isPresent() ? 0 : predictReadSeconds(reads);
       }
     }
-    return indexSeconds + Math.max(0, scanSeconds - work.idleSeconds());
+    return indexSeconds + Math.max(0, scanSeconds - work.cpuSeconds());
   }
 
   /** Returns the reading that is left for each table other than {@code table} that is scanned. */

@@ -152,7 +152,7 @@ public record LoadState(
                   new DiskState.RunningScan(
                       scan.table(),
                       (float) disk.predictReadSeconds(scan),
-                      (float) work.idleSeconds())));
+                      (float) work.cpuSeconds())));
     }
     return all.size() == disk.scans().running().size()
         ? this
@@ -181,7 +181,7 @@ public record LoadState(
 
   /** Returns the time of {@code work} on the idle site, without the reading of a chunked scan. */
   public double computeIdleSeconds(WorkEstimate.Work work) {
-    return work.idleSeconds() + storage.disk().predictWaitSeconds(work);
+    return work.cpuSeconds() + storage.disk().predictWaitSeconds(work);
   }
 
   /**
@@ -189,7 +189,7 @@ public record LoadState(
    */
   public double computeSlotSeconds(WorkEstimate.Work work) {
     return findScheduledScan(work).isPresent()
-        ? Math.min(Operation.Chunking.CHUNK_SECONDS, work.idleSeconds())
+        ? Math.min(Operation.Chunking.CHUNK_SECONDS, work.cpuSeconds())
         : computeIdleSeconds(work);
   }
 
@@ -199,11 +199,11 @@ public record LoadState(
    */
   double computeTypicalSeconds(WorkEstimate.Work work) {
     double idleSeconds = computeIdleSeconds(work);
-    if (idleSeconds == work.idleSeconds() && storage.typicalFraction() == 0) {
+    if (idleSeconds == work.cpuSeconds() && storage.typicalFraction() == 0) {
       return idleSeconds;
     }
     double stageCount = 1 + backlog.countStages();
-    double storageFraction = 1 - work.idleSeconds() / Math.max(idleSeconds, Double.MIN_NORMAL);
+    double storageFraction = 1 - work.cpuSeconds() / Math.max(idleSeconds, Double.MIN_NORMAL);
     return idleSeconds * computeSlowdown(stageCount, storageFraction) / computeSlowdown(stageCount);
   }
 

@@ -89,7 +89,7 @@ public final class RemainingWork {
     }
     WorkEstimate.Work work = extrapolateStatement(stage, progress, attainedSeconds);
     return work.withPageReads(
-        scaleReads(expected, work.idleSeconds() / Math.max(expected.idleSeconds(), 1e-6)));
+        scaleReads(expected, work.cpuSeconds() / Math.max(expected.cpuSeconds(), 1e-6)));
   }
 
   /**
@@ -101,7 +101,7 @@ public final class RemainingWork {
 
     double remainingFraction = 1 - fraction;
     double cpuSeconds =
-        (progress.attainedSeconds() + MIN_SCAN_SAMPLE_FRACTION * expected.idleSeconds())
+        (progress.attainedSeconds() + MIN_SCAN_SAMPLE_FRACTION * expected.cpuSeconds())
             / (fraction + MIN_SCAN_SAMPLE_FRACTION);
     double seenCount = (double) progress.rowCount();
     double rowCount =
@@ -128,7 +128,7 @@ public final class RemainingWork {
   private static WorkEstimate.Work extrapolateStatement(
       Stage stage, StageProgress progress, double attainedSeconds) {
     WorkEstimate.Work expected = stage.work().expected();
-    double remainingSeconds = estimateIdleSeconds(expected.idleSeconds(), attainedSeconds);
+    double remainingSeconds = estimateIdleSeconds(expected.cpuSeconds(), attainedSeconds);
     if (progress.rowCount() == 0) {
       return new WorkEstimate.Work(expected.rowCount(), expected.byteCount(), remainingSeconds);
     }

@@ -55,7 +55,7 @@ final class SimulatedResources {
       runScan(site, ScanCost.estimate(load, work, scan), onFinish);
       imposedDelaySeconds +=
           SOURCE_SECOND_PRICE
-              * Math.max(work.idleSeconds(), load.storage().disk().predictReadSeconds(scan));
+              * Math.max(work.cpuSeconds(), load.storage().disk().predictReadSeconds(scan));
       return;
     }
     double idleSeconds = load.computeTypicalSeconds(work);
@@ -194,8 +194,7 @@ final class SimulatedResources {
         others =
             others.removeScan(
                 scan.table(),
-                work.idleSeconds()
-                    * (1 - RemainingWork.getFinishedFraction(dispatched.progress())));
+                work.cpuSeconds() * (1 - RemainingWork.getFinishedFraction(dispatched.progress())));
       }
     }
     return others;

@@ -42,7 +42,7 @@ public final class StatementParts {
     if (stage.operation() instanceof Operation.SourceSql sql
         && sql.splittableInput() == Operation.SourceSql.SPLITTABLE_ROWS) {
       WorkEstimate.Work work = stage.work().expected();
-      return countRowParts(work.byteCount(), work.idleSeconds(), roundTripSeconds);
+      return countRowParts(work.byteCount(), work.cpuSeconds(), roundTripSeconds);
     }
     return stage.operation() instanceof Operation.SourceSql sql && sql.splittableInput() >= 0
         ? countParts(

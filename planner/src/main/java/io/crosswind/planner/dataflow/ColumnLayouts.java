@@ -25,8 +25,8 @@ final class ColumnLayouts {
 
   private final IdentityHashMap<Fragment, BoundFragment> boundFragments = new IdentityHashMap<>();
 
-  /** A fragment whose feeds are numbered from 0 and have only the columns that it uses. */
-  record BoundFragment(@Nullable Relation relation, List<Feed> feeds) {}
+  /** A fragment whose inputs are numbered from 0 and have only the columns that it uses. */
+  record BoundFragment(@Nullable Relation relation, List<FragmentInput> fragmentInputs) {}
 
   ColumnLayouts(Dataset result, List<Variable> columns) {
     neededColumns.put(result, new HashSet<>(columns));
@@ -60,45 +60,47 @@ final class ColumnLayouts {
     for (Fragment fragment : dataset.getFragments()) {
       BoundFragment bound = bindFragment(fragment, layout);
       boundFragments.put(fragment, bound);
-      for (Feed feed : bound.feeds()) {
-        Set<Variable> needed = neededColumns.computeIfAbsent(feed.producer(), _ -> new HashSet<>());
-        needed.addAll(feed.columns());
-        needed.addAll(feed.partitionKey().columns());
+      for (FragmentInput fragmentInput : bound.fragmentInputs()) {
+        Set<Variable> needed =
+            neededColumns.computeIfAbsent(fragmentInput.producer(), _ -> new HashSet<>());
+        needed.addAll(fragmentInput.columns());
+        needed.addAll(fragmentInput.partitionKey().columns());
       }
     }
   }
 
   private static BoundFragment bindFragment(Fragment fragment, List<Variable> layout) {
-    List<Feed> feeds = new ArrayList<>(fragment.feeds());
+    List<FragmentInput> fragmentInputs = new ArrayList<>(fragment.fragmentInputs());
     if (!(fragment.task() instanceof Task.Evaluation task)) {
       if (fragment.task() instanceof Task.Selection) {
-        feeds.set(
+        fragmentInputs.set(
             0,
             withColumns(
-                feeds.getFirst(),
-                layout.stream().filter(feeds.getFirst().columns()::contains).toList()));
+                fragmentInputs.getFirst(),
+                layout.stream().filter(fragmentInputs.getFirst().columns()::contains).toList()));
       } else if (fragment.task() instanceof Task.Concatenation) {
-        feeds.replaceAll(feed -> withColumns(feed, layout));
+        fragmentInputs.replaceAll(fragmentInput -> withColumns(fragmentInput, layout));
       }
-      return new BoundFragment(null, feeds);
+      return new BoundFragment(null, fragmentInputs);
     }
     Relation projected = Relations.project(task.relation(), layout);
-    if (feeds.isEmpty()) {
-      return new BoundFragment(projected, feeds);
+    if (fragmentInputs.isEmpty()) {
+      return new BoundFragment(projected, fragmentInputs);
     }
-    Set<Variable> used = FeedAnalysis.listUsedVariables(projected);
+    Set<Variable> used = FragmentInputAnalysis.listUsedVariables(projected);
     used.addAll(layout);
-    for (Feed feed : feeds) {
+    for (FragmentInput fragmentInput : fragmentInputs) {
       // A source counts the rows of an input by one of its arrays.
-      if (task.engine() == Engine.SOURCE && Collections.disjoint(used, feed.columns())) {
-        used.add(feed.columns().getFirst());
+      if (task.engine() == Engine.SOURCE && Collections.disjoint(used, fragmentInput.columns())) {
+        used.add(fragmentInput.columns().getFirst());
       }
     }
-    feeds.replaceAll(feed ->
-        feed.isKeySet()
-            ? feed
-            : withColumns(feed, feed.columns().stream().filter(used::contains).toList()));
-    List<Integer> ids = Lists.transform(feeds, Feed::id);
+    fragmentInputs.replaceAll(fragmentInput ->
+        fragmentInput.isKeySet()
+            ? fragmentInput
+            : withColumns(
+                fragmentInput, fragmentInput.columns().stream().filter(used::contains).toList()));
+    List<Integer> ids = Lists.transform(fragmentInputs, FragmentInput::id);
     Relation numbered =
         Relations.rewrite(
             projected,
@@ -107,8 +109,9 @@ final class ColumnLayouts {
                 return operator;
               }
               int index = ids.indexOf(input.index());
-              Feed feed = feeds.get(index);
-              return new Relation.Input(index, feed.isKeySet() ? input.columns() : feed.columns());
+              FragmentInput fragmentInput = fragmentInputs.get(index);
+              return new Relation.Input(
+                  index, fragmentInput.isKeySet() ? input.columns() : fragmentInput.columns());
             });
     if (task.engine() == Engine.SOURCE) {
       numbered =
@@ -120,11 +123,16 @@ final class ColumnLayouts {
                           ids.indexOf(array.inputIndex()), array.columnIndex(), array.type())
                       : scalar);
     }
-    return new BoundFragment(numbered, feeds);
+    return new BoundFragment(numbered, fragmentInputs);
   }
 
-  private static Feed withColumns(Feed feed, List<Variable> columns) {
-    return new Feed(
-        feed.id(), feed.producer(), columns, feed.routing(), feed.partitionKey(), false);
+  private static FragmentInput withColumns(FragmentInput fragmentInput, List<Variable> columns) {
+    return new FragmentInput(
+        fragmentInput.id(),
+        fragmentInput.producer(),
+        columns,
+        fragmentInput.routing(),
+        fragmentInput.partitionKey(),
+        false);
   }
 }

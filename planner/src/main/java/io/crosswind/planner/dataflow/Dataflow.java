@@ -37,7 +37,7 @@ public final class Dataflow {
   private final StageWork stageWork;
   private final Timeline timeline;
   private int datasetCount;
-  private int feedCount;
+  private int inputCount;
 
   /** How a node operator reads one of its inputs. */
   public record Read(Dataset dataset, Routing routing, PartitionKey partitionKey) {
@@ -51,7 +51,8 @@ public final class Dataflow {
   }
 
   /** An input within the consumer's fragment. */
-  private record Operand(Relation relation, List<Feed> feeds, Estimate estimate, long shape) {}
+  private record Operand(
+      Relation relation, List<FragmentInput> fragmentInputs, Estimate estimate, long shape) {}
 
   public Dataflow(
       Catalog catalog,
@@ -82,17 +83,18 @@ public final class Dataflow {
     return List.of(Placement.ofNode(costModel.getCoordinatorNode(), 1));
   }
 
-  public Feed createFeed(Dataset producer, Routing routing) {
-    return createFeed(producer, producer.columns(), routing);
+  public FragmentInput createFragmentInput(Dataset producer, Routing routing) {
+    return createFragmentInput(producer, producer.columns(), routing);
   }
 
-  /** Returns a feed of the distinct {@code keys} of all rows. */
-  public Feed createKeyFeed(Dataset producer, List<Variable> keys) {
-    return new Feed(feedCount++, producer, keys, Routing.ALL, PartitionKey.NONE, true);
+  /** Returns an input of the distinct {@code keys} of all rows. */
+  public FragmentInput createKeyInput(Dataset producer, List<Variable> keys) {
+    return new FragmentInput(inputCount++, producer, keys, Routing.ALL, PartitionKey.NONE, true);
   }
 
-  public Feed createFeed(Dataset producer, List<Variable> columns, Routing routing) {
-    return new Feed(feedCount++, producer, columns, routing, PartitionKey.NONE, false);
+  public FragmentInput createFragmentInput(
+      Dataset producer, List<Variable> columns, Routing routing) {
+    return new FragmentInput(inputCount++, producer, columns, routing, PartitionKey.NONE, false);
   }
 
   /** A private PostgreSQL uses one core for a stage, so each node gets several such stages. */
@@ -111,7 +113,7 @@ public final class Dataflow {
 
   /** Returns a reader of {@code dataset} beside its stages, into which operators may be fused. */
   public Dataset openCopy(Dataset dataset, Routing routing) {
-    Feed feed = createFeed(dataset, routing);
+    FragmentInput fragmentInput = createFragmentInput(dataset, routing);
     List<Placement> placements =
         routing == Routing.SAME_NODE
             ? dataset.listNodePlacements()
@@ -127,8 +129,8 @@ public final class Dataflow {
                 WorkFormulas.estimateInputSeconds(dataset.rowCount(), dataset.columns().size()));
     return createDataset(
         createFragment(
-            new Task.Evaluation(Engine.JAVA, feed.toRelation(), List.of()),
-            List.of(feed),
+            new Task.Evaluation(Engine.JAVA, fragmentInput.toRelation(), List.of()),
+            List.of(fragmentInput),
             placements,
             estimate,
             0,
@@ -158,7 +160,7 @@ public final class Dataflow {
     return createDataset(
         createFragment(
             old.task(),
-            old.feeds(),
+            old.fragmentInputs(),
             old.placements(),
             revision.apply(old.estimate().withRowCount(old.priorRowCount())),
             old.shape(),
@@ -181,7 +183,7 @@ public final class Dataflow {
   /** Creates a fragment, with its rows corrected by earlier queries and by this one's stages. */
   public Fragment createFragment(
       Task task,
-      List<Feed> feeds,
+      List<FragmentInput> fragmentInputs,
       List<Placement> placements,
       Estimate estimate,
       long shape,
@@ -196,7 +198,7 @@ public final class Dataflow {
 
     return new Fragment(
         task,
-        feeds,
+        fragmentInputs,
         placements,
         estimate.withRowCount(rowCount),
         estimate.rowCount(),
@@ -216,19 +218,21 @@ public final class Dataflow {
         datasetCount++, fragments, estimate.withRowCount(rowCount).withCost(Cost.ZERO), properties);
   }
 
-  /** Evaluates a relation over {@code feeds} at the coordinator. */
+  /** Evaluates a relation over {@code fragmentInputs} at the coordinator. */
   public Dataset evaluateAtCoordinator(
-      Relation relation, List<Feed> feeds, Estimate estimate, long logicalKey) {
+      Relation relation, List<FragmentInput> fragmentInputs, Estimate estimate, long logicalKey) {
     boolean isJava = relation instanceof Values && capabilities.canEvaluateInJava(relation);
     double seconds = estimate.cost().cpuSeconds();
-    for (Feed feed : feeds) {
-      seconds += WorkFormulas.estimateInputSeconds(feed.countRows(), feed.columns().size());
-      logicalKey = Fingerprints.mix(logicalKey, feed.producer().getLogicalKey());
+    for (FragmentInput fragmentInput : fragmentInputs) {
+      seconds +=
+          WorkFormulas.estimateInputSeconds(
+              fragmentInput.countRows(), fragmentInput.columns().size());
+      logicalKey = Fingerprints.mix(logicalKey, fragmentInput.producer().getLogicalKey());
     }
     return createDataset(
         createFragment(
             new Task.Evaluation(isJava ? Engine.JAVA : Engine.POSTGRES, relation, List.of()),
-            feeds,
+            fragmentInputs,
             placeAtCoordinator(),
             estimate.withCost(Cost.ZERO.addSeconds(seconds)),
             Fingerprints.hashRelation(relation),
@@ -236,7 +240,8 @@ public final class Dataflow {
         new Dataset.Properties(
             Orderings.isOrdered(relation),
             List.of(),
-            DerivedProperties.listOrigins(Lists.transform(feeds, Feed::producer))));
+            DerivedProperties.listOrigins(
+                Lists.transform(fragmentInputs, FragmentInput::producer))));
   }
 
   /** Returns whether {@link #applyInPlace} would run {@code operator} at the sources. */
@@ -293,40 +298,44 @@ public final class Dataflow {
 
   /**
    * Adds an operator to a source's statement. A join's right input is the only one of {@code
-   * feeds}.
+   * fragmentInputs}.
    */
   public Fragment extendStatement(
-      Fragment fragment, Relation operator, List<Feed> feeds, boolean isDivisible) {
+      Fragment fragment,
+      Relation operator,
+      List<FragmentInput> fragmentInputs,
+      boolean isDivisible) {
     Task.Evaluation task = (Task.Evaluation) fragment.task();
     List<Relation> inputs = new ArrayList<>(List.of(task.relation()));
     long logicalKey = Fingerprints.mix(fragment.logicalKey(), hashOperator(operator));
     int partCount = fragment.placements().size();
     Estimate estimate;
-    if (feeds.isEmpty()) {
+    if (fragmentInputs.isEmpty()) {
       estimate = OperatorEstimator.estimatePartial(operator, fragment.estimate(), partCount);
     } else {
-      Feed feed = feeds.getFirst();
-      inputs.add(feed.toRelation());
-      logicalKey = Fingerprints.mix(logicalKey, feed.producer().getLogicalKey());
-      double rowCount = feed.countRows() * partCount;
+      FragmentInput fragmentInput = fragmentInputs.getFirst();
+      inputs.add(fragmentInput.toRelation());
+      logicalKey = Fingerprints.mix(logicalKey, fragmentInput.producer().getLogicalKey());
+      double rowCount = fragmentInput.countRows() * partCount;
       estimate =
           OperatorEstimator.estimateOperator(
-                  operator, List.of(fragment.estimate(), feed.producer().getEstimate()))
+                  operator, List.of(fragment.estimate(), fragmentInput.producer().getEstimate()))
               .addSeconds(
-                  WorkFormulas.estimateInputSeconds(rowCount, feed.columns().size())
+                  WorkFormulas.estimateInputSeconds(rowCount, fragmentInput.columns().size())
                       + WorkFormulas.estimateJoinSeconds(rowCount, rowCount, 0)
                       + fragment
                           .estimate()
                           .estimateSpillSeconds(
                               Math.min(
-                                  feed.countRows(), fragment.estimate().rowCount() / partCount)));
+                                  fragmentInput.countRows(),
+                                  fragment.estimate().rowCount() / partCount)));
     }
     return createFragment(
         new Task.Evaluation(
             Engine.SOURCE,
             Relations.withInputs(operator, inputs),
             isDivisible ? task.divisibleScans() : List.of()),
-        Stream.concat(fragment.feeds().stream(), feeds.stream()).toList(),
+        Stream.concat(fragment.fragmentInputs().stream(), fragmentInputs.stream()).toList(),
         fragment.placements(),
         estimate,
         Fingerprints.mix(fragment.shape(), hashOperator(operator)),
@@ -350,14 +359,15 @@ public final class Dataflow {
       shape = Fingerprints.mix(shape, operands.get(index).shape());
       logicalKey = Fingerprints.mix(logicalKey, reads.get(index).dataset().getLogicalKey());
     }
-    List<Feed> feeds = operands.stream().flatMap(each -> each.feeds().stream()).toList();
+    List<FragmentInput> fragmentInputs =
+        operands.stream().flatMap(each -> each.fragmentInputs().stream()).toList();
     Fragment fragment =
         createFragment(
             new Task.Evaluation(
                 engine,
                 Relations.withInputs(operator, operands.stream().map(Operand::relation).toList()),
                 List.of()),
-            feeds,
+            fragmentInputs,
             placements,
             (isPartial && reads.size() == 1
                     ? OperatorEstimator.estimatePartial(
@@ -369,7 +379,8 @@ public final class Dataflow {
                         : 0),
             shape,
             logicalKey);
-    List<Dataset> origins = new ArrayList<>(Lists.transform(feeds, Feed::producer));
+    List<Dataset> origins =
+        new ArrayList<>(Lists.transform(fragmentInputs, FragmentInput::producer));
     origins.retainAll(Lists.transform(reads, Read::dataset));
     reads.forEach(read -> origins.addAll(read.dataset().getProperties().origins()));
     Read first = reads.getFirst();
@@ -403,7 +414,7 @@ public final class Dataflow {
     return createDataset(
         createFragment(
             new Task.Concatenation(new Operation.Concatenation(/* interleavesProducers= */ true)),
-            inputs.stream().map(input -> createFeed(input, Routing.ALL)).toList(),
+            inputs.stream().map(input -> createFragmentInput(input, Routing.ALL)).toList(),
             placeAtCoordinator(),
             OperatorEstimator.estimateOperator(
                 union, Lists.transform(inputs, Dataset::getEstimate)),
@@ -444,11 +455,12 @@ public final class Dataflow {
     Fragment fragment = dataset.getFragments().getFirst();
     Task.Evaluation task = Fusion.findFusedTask(read, placements, engine);
     if (task != null) {
-      return new Operand(task.relation(), fragment.feeds(), fragment.estimate(), fragment.shape());
+      return new Operand(
+          task.relation(), fragment.fragmentInputs(), fragment.estimate(), fragment.shape());
     }
-    var feed =
-        new Feed(
-            feedCount++, dataset, dataset.columns(), read.routing(), read.partitionKey(), false);
+    var fragmentInput =
+        new FragmentInput(
+            inputCount++, dataset, dataset.columns(), read.routing(), read.partitionKey(), false);
     double rowCount = dataset.rowCount();
     double repeatedRowCount =
         read.routing() == Routing.ALL ? rowCount * (placements.size() - 1) : 0;
@@ -456,7 +468,10 @@ public final class Dataflow {
         WorkFormulas.estimateInputSeconds(rowCount + repeatedRowCount, dataset.columns().size())
             + WorkFormulas.estimateJoinSeconds(repeatedRowCount, repeatedRowCount, 0);
     return new Operand(
-        feed.toRelation(), List.of(feed), dataset.getEstimate().addSeconds(seconds), 0);
+        fragmentInput.toRelation(),
+        List.of(fragmentInput),
+        dataset.getEstimate().addSeconds(seconds),
+        0);
   }
 
   private static long hashOperator(Relation operator) {

@@ -107,8 +107,7 @@ final class Feedback {
   private void measureSeconds(
       Fragment fragment, List<Stage> stages, List<DispatchedStage> dispatched) {
     Map<String, Double> secondsByOwner = new HashMap<>();
-    stages.forEach(
-        each -> secondsByOwner.put(getOwner(each), each.work().expected().idleSeconds()));
+    stages.forEach(each -> secondsByOwner.put(getOwner(each), each.work().expected().cpuSeconds()));
     double expectedSeconds = 0;
     double actualSeconds = 0;
     double finishedSeconds = 0;

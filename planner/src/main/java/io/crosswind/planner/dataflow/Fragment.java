@@ -14,7 +14,7 @@ import java.util.List;
  */
 public record Fragment(
     Task task,
-    List<Feed> feeds,
+    List<FragmentInput> fragmentInputs,
     List<Placement> placements,
     Estimate estimate,
     double priorRowCount,

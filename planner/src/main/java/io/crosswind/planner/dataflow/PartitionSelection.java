@@ -29,10 +29,10 @@ import java.util.Set;
  * the plan is dispatched, but a {@link Operation.PartitionUnion} in front of each consumer waits
  * only for those whose proven values include a key. The filter leaves the others without rows.
  *
- * @param feedIndex the position of the keys among the statement's feeds
+ * @param fragmentInputIndex the position of the keys among the statement's inputs
  * @param valuesByStage the values of each stage's partitions as text; empty if unknown
  */
-public record PartitionSelection(int feedIndex, List<List<String>> valuesByStage) {
+public record PartitionSelection(int fragmentInputIndex, List<List<String>> valuesByStage) {
   /** With more keys than this for each partition, nearly all partitions are selected. */
   private static final double MAX_KEYS_PER_PARTITION = 2;
 
@@ -43,7 +43,12 @@ public record PartitionSelection(int feedIndex, List<List<String>> valuesByStage
   public static double predictSavedSeconds(Dataset dataset, Catalog catalog, CostModel costModel) {
     return find(dataset, catalog)
         .map(selection -> {
-          Feed keys = dataset.getFragments().getFirst().feeds().get(selection.feedIndex());
+          FragmentInput keys =
+              dataset
+                  .getFragments()
+                  .getFirst()
+                  .fragmentInputs()
+                  .get(selection.fragmentInputIndex());
           double[] seconds =
               dataset.listPlacements().stream()
                   .mapToDouble(each ->
@@ -72,7 +77,7 @@ public record PartitionSelection(int feedIndex, List<List<String>> valuesByStage
     Fragment fragment = dataset.getFragments().getFirst();
     if (dataset.getFragments().size() > 1
         || fragment.placements().size() < 2
-        || fragment.feeds().isEmpty()
+        || fragment.fragmentInputs().isEmpty()
         || !(fragment.task() instanceof Task.Evaluation(var engine, var relation, var _))
         || engine != Engine.SOURCE) {
       return Optional.empty();
@@ -89,7 +94,8 @@ public record PartitionSelection(int feedIndex, List<List<String>> valuesByStage
                   && scan.columnNames()
                       .get(scan.columns().indexOf(column))
                       .equals(table.partitionColumn())
-                  && FeedAnalysis.listRequiredFeeds(relation).contains(keys.inputIndex())) {
+                  && FragmentInputAnalysis.listRequiredInputs(relation)
+                      .contains(keys.inputIndex())) {
                 createSelection(fragment, table, column, keys.inputIndex())
                     .ifPresent(selections::add);
               }
@@ -100,9 +106,10 @@ public record PartitionSelection(int feedIndex, List<List<String>> valuesByStage
   }
 
   private static Optional<PartitionSelection> createSelection(
-      Fragment fragment, LogicalTable table, Variable column, int feedId) {
-    int feedIndex = Lists.transform(fragment.feeds(), Feed::id).indexOf(feedId);
-    Feed keys = fragment.feeds().get(feedIndex);
+      Fragment fragment, LogicalTable table, Variable column, int fragmentInputId) {
+    int fragmentInputIndex =
+        Lists.transform(fragment.fragmentInputs(), FragmentInput::id).indexOf(fragmentInputId);
+    FragmentInput keys = fragment.fragmentInputs().get(fragmentInputIndex);
     ValueType keyType = keys.columns().getFirst().type();
     boolean isInteger = Types.isInteger(column.type()) && Types.isInteger(keyType);
     if (!(isInteger || (isPlainText(column.type()) && isPlainText(keyType)))
@@ -112,7 +119,7 @@ public record PartitionSelection(int feedIndex, List<List<String>> valuesByStage
     }
     return Optional.of(
         new PartitionSelection(
-            feedIndex,
+            fragmentInputIndex,
             fragment.listSources().stream()
                 .map(source -> listValues(table, source, isInteger))
                 .toList()));

@@ -44,7 +44,7 @@ public final class PlanEmitter {
   private final int spillSeed;
   private final Observations observations;
   private final SourceStatementEmitter statementEmitter;
-  private final Feed resultFeed;
+  private final FragmentInput resultInput;
   private final ColumnLayouts layouts;
 
   private final Map<Dataset, List<Stage>> stagesByDataset = new HashMap<>();
@@ -65,7 +65,8 @@ public final class PlanEmitter {
       int spillSeed,
       Dataset result,
       List<Variable> resultColumns) {
-    resultFeed = new Feed(0, result, resultColumns, Routing.ALL, PartitionKey.NONE, false);
+    resultInput =
+        new FragmentInput(0, result, resultColumns, Routing.ALL, PartitionKey.NONE, false);
     layouts = new ColumnLayouts(result, resultColumns);
     this.spillSeed = spillSeed;
     this.catalog = catalog;
@@ -86,7 +87,7 @@ public final class PlanEmitter {
     }
     Input input =
         createInput(
-            resultFeed,
+            resultInput,
             List.of(Placement.ofNode(costModel.getCoordinatorNode(), 1)),
             0,
             false,
@@ -97,7 +98,8 @@ public final class PlanEmitter {
   private void emitFragment(Fragment fragment, List<Variable> layout, List<Stage> emitted) {
     BoundFragment bound = layouts.getBoundFragment(fragment);
     Relation relation = bound.relation();
-    Set<Integer> required = relation == null ? Set.of() : FeedAnalysis.listRequiredFeeds(relation);
+    Set<Integer> required =
+        relation == null ? Set.of() : FragmentInputAnalysis.listRequiredInputs(relation);
     Function<Site, Operation> operations = createOperations(fragment, bound, layout);
     int columnCount = Math.max(1, layout.size());
     double widthBytes =
@@ -109,21 +111,26 @@ public final class PlanEmitter {
     List<Placement> placements = fragment.placements();
     List<String> nodes = placements.stream().map(Placement::node).distinct().toList();
     boolean dependsOnlyOnNode =
-        bound.feeds().stream().allMatch(each -> each.routing() == Routing.ALL);
+        bound.fragmentInputs().stream().allMatch(each -> each.routing() == Routing.ALL);
     Map<String, List<Input>> inputsByNode = new HashMap<>();
     for (int index = 0; index < placements.size(); index++) {
       Placement placement = placements.get(index);
       List<Input> inputs = dependsOnlyOnNode ? inputsByNode.get(placement.node()) : null;
       if (inputs == null) {
         inputs = new ArrayList<>();
-        for (Feed feed : bound.feeds()) {
+        for (FragmentInput fragmentInput : bound.fragmentInputs()) {
           List<List<Integer>> lookupColumns =
               relation != null && fragment.engine() == Engine.POSTGRES
-                  ? FeedAnalysis.listLookupColumns(relation, feed.columns())
+                  ? FragmentInputAnalysis.listLookupColumns(relation, fragmentInput.columns())
                   : List.of();
           Input direct =
-              createInput(feed, placements, index, required.contains(inputs.size()), lookupColumns);
-          inputs.add(routeThroughUnions(feed, direct, nodes, placement.node()));
+              createInput(
+                  fragmentInput,
+                  placements,
+                  index,
+                  required.contains(inputs.size()),
+                  lookupColumns);
+          inputs.add(routeThroughUnions(fragmentInput, direct, nodes, placement.node()));
         }
         inputsByNode.put(placement.node(), inputs);
       }
@@ -187,7 +194,7 @@ public final class PlanEmitter {
               fragment,
               task,
               relation,
-              bound.feeds(),
+              bound.fragmentInputs(),
               formatSalt(fragment, relation),
               observations);
         }
@@ -197,10 +204,11 @@ public final class PlanEmitter {
                 : new Operation.LocalSql(
                     PostgresDialect.printLocalSql(relation, catalog)
                         + formatSalt(fragment, relation),
-                    bound.feeds().stream()
-                        .anyMatch(feed -> feed.producer().getProperties().isOrdered()),
+                    bound.fragmentInputs().stream()
+                        .anyMatch(
+                            fragmentInput -> fragmentInput.producer().getProperties().isOrdered()),
                     GuardCondition.listGuardIds(relation),
-                    FeedAnalysis.listAggregatedFeeds(relation));
+                    FragmentInputAnalysis.listAggregatedInputs(relation));
       }
     }
     return _ -> operation;
@@ -228,29 +236,31 @@ public final class PlanEmitter {
   }
 
   private Input createInput(
-      Feed feed,
+      FragmentInput fragmentInput,
       List<Placement> consumers,
       int consumerIndex,
       boolean isRequired,
       List<List<Integer>> lookupColumns) {
-    List<Stage> producers = requireNonNull(stagesByDataset.get(feed.producer()));
-    List<Variable> layout = layouts.getLayout(feed.producer());
+    List<Stage> producers = requireNonNull(stagesByDataset.get(fragmentInput.producer()));
+    List<Variable> layout = layouts.getLayout(fragmentInput.producer());
     var projection =
-        new Projection(feed.columns().stream().map(layout::indexOf).toList(), feed.isKeySet());
-    switch (feed.routing()) {
+        new Projection(
+            fragmentInput.columns().stream().map(layout::indexOf).toList(),
+            fragmentInput.isKeySet());
+    switch (fragmentInput.routing()) {
       case ALL -> {
-        PartitionSelection selection = selections.get(feed.producer());
+        PartitionSelection selection = selections.get(fragmentInput.producer());
         if (selection != null) {
           producers =
               List.of(
                   unitePartitions(
-                      feed, projection, selection, consumers.get(consumerIndex).node()));
-          projection = Projection.ofAllColumns(feed.columns().size());
+                      fragmentInput, projection, selection, consumers.get(consumerIndex).node()));
+          projection = Projection.ofAllColumns(fragmentInput.columns().size());
         }
       }
       case SAME_INDEX -> producers = List.of(producers.get(consumerIndex));
       case SAME_NODE -> {
-        List<Placement> placements = feed.producer().listPlacements();
+        List<Placement> placements = fragmentInput.producer().listPlacements();
         String node = consumers.get(consumerIndex).node();
         producers =
             IntStream.range(0, placements.size())
@@ -261,24 +271,27 @@ public final class PlanEmitter {
       case PARTITION ->
           projection =
               projection.withPartitioning(
-                  feed.partitionKey().createPartitioning(layout, consumers.size(), consumerIndex));
+                  fragmentInput
+                      .partitionKey()
+                      .createPartitioning(layout, consumers.size(), consumerIndex));
     }
     return new Input(
         producers.stream().map(Stage::id).toList(),
         projection,
-        feed.columns().stream().map(Variable::type).toList(),
+        fragmentInput.columns().stream().map(Variable::type).toList(),
         isRequired,
         lookupColumns);
   }
 
   private Input routeThroughUnions(
-      Feed feed, Input direct, List<String> consumerNodes, String node) {
-    if (feed.routing() != Routing.ALL || selections.containsKey(feed.producer())) {
+      FragmentInput fragmentInput, Input direct, List<String> consumerNodes, String node) {
+    if (fragmentInput.routing() != Routing.ALL
+        || selections.containsKey(fragmentInput.producer())) {
       return direct;
     }
     GatewayUnions unions =
         unionsByDataset.computeIfAbsent(
-            feed.producer(),
+            fragmentInput.producer(),
             dataset ->
                 new GatewayUnions(
                     dataset.getLogicalKey(),
@@ -291,21 +304,26 @@ public final class PlanEmitter {
   }
 
   private Stage unitePartitions(
-      Feed feed, Projection projection, PartitionSelection selection, String node) {
-    List<Stage> producers = requireNonNull(stagesByDataset.get(feed.producer()));
-    Fragment statement = feed.producer().getFragments().getFirst();
+      FragmentInput fragmentInput,
+      Projection projection,
+      PartitionSelection selection,
+      String node) {
+    List<Stage> producers = requireNonNull(stagesByDataset.get(fragmentInput.producer()));
+    Fragment statement = fragmentInput.producer().getFragments().getFirst();
     List<Input> inputs = new ArrayList<>();
     inputs.add(
         createInput(
-            statement.feeds().get(selection.feedIndex()),
+            statement.fragmentInputs().get(selection.fragmentInputIndex()),
             List.of(Placement.ofNode(node, 1)),
             0,
             false,
             List.of()));
-    List<ValueType> types = feed.columns().stream().map(Variable::type).toList();
+    List<ValueType> types = fragmentInput.columns().stream().map(Variable::type).toList();
     producers.forEach(
         each -> inputs.add(new Input(List.of(each.id()), projection, types, false, List.of())));
-    var work = new Work(feed.countRows(), feed.countBytes(), WorkFormulas.OPERATOR_SECONDS);
+    var work =
+        new Work(
+            fragmentInput.countRows(), fragmentInput.countBytes(), WorkFormulas.OPERATOR_SECONDS);
     Stage union =
         Stage.create(
             new Site.Node(node, 0),

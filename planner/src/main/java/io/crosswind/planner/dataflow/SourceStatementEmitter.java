@@ -43,14 +43,14 @@ final class SourceStatementEmitter {
   /**
    * Returns the statement for each source, and computes once what all of them have in common.
    *
-   * @param relation the task's relation, whose inputs are indexes into {@code feeds}
+   * @param relation the task's relation, whose inputs are indexes into {@code fragmentInputs}
    * @param salt a SQL comment to append to each statement, or empty
    */
   Function<Site, Operation> createStatements(
       Fragment fragment,
       Task.Evaluation task,
       Relation relation,
-      List<Feed> feeds,
+      List<FragmentInput> fragmentInputs,
       String salt,
       Observations observations) {
     List<Operation.SourceSql> dispatched =
@@ -60,7 +60,8 @@ final class SourceStatementEmitter {
             .map(Operation.SourceSql.class::cast)
             .toList();
     List<Scan> scans = Relations.listScans(relation);
-    List<Integer> columnCounts = feeds.stream().map(feed -> feed.columns().size()).toList();
+    List<Integer> columnCounts =
+        fragmentInputs.stream().map(fragmentInput -> fragmentInput.columns().size()).toList();
     StatementDivider.ChunkedScan chunked =
         findStableChunkedScan(fragment, task, dispatched)
             .filter(each -> StatementDivider.isScannedOnce(task.relation(), each.scan()))
@@ -77,8 +78,8 @@ final class SourceStatementEmitter {
                 "$" + (parameterCount + 2),
                 address);
     int splittableInput =
-        StatementDivider.findSplittableFeed(fragment, task)
-            .map(fragment.feeds()::indexOf)
+        StatementDivider.findSplittableInput(fragment, task)
+            .map(fragment.fragmentInputs()::indexOf)
             .orElse(
                 StatementDivider.hasSplittableRows(fragment, task)
                     ? Operation.SourceSql.SPLITTABLE_ROWS

@@ -59,10 +59,10 @@ final class StatementDivider {
     double repeatedSeconds =
         partCount * WorkFormulas.STATEMENT_SECONDS
             + cost.getSeconds() * otherPageCount / longest.sequentialPageCount();
-    for (Feed feed : fragment.feeds()) {
-      double rowCount = feed.countRows() * partCount;
+    for (FragmentInput fragmentInput : fragment.fragmentInputs()) {
+      double rowCount = fragmentInput.countRows() * partCount;
       repeatedSeconds +=
-          WorkFormulas.estimateInputSeconds(rowCount, feed.columns().size())
+          WorkFormulas.estimateInputSeconds(rowCount, fragmentInput.columns().size())
               + WorkFormulas.estimateJoinSeconds(rowCount, rowCount, 0);
     }
     if (Relations.contains(
@@ -117,11 +117,11 @@ final class StatementDivider {
   }
 
   /**
-   * Returns the feed of an index lookup whose keys may be sent in several statements: each row of a
-   * divisible scan matches the keys of at most one of them.
+   * Returns the input of an index lookup whose keys may be sent in several statements: each row of
+   * a divisible scan matches the keys of at most one of them.
    */
-  static Optional<Feed> findSplittableFeed(Fragment fragment, Task.Evaluation task) {
-    List<Feed> feeds = new ArrayList<>();
+  static Optional<FragmentInput> findSplittableInput(Fragment fragment, Task.Evaluation task) {
+    List<FragmentInput> fragmentInputs = new ArrayList<>();
     Relations.visit(
         task.relation(),
         operator -> {
@@ -132,18 +132,19 @@ final class StatementDivider {
                       instanceof ArrayComparison(var _, var _, Variable column, InputArray keys)
                   && Types.hasIdentityEquality(column.type())
                   && !column.type().equals(Types.TIMESTAMPTZ)) {
-                fragment.feeds().stream()
-                    .filter(feed -> feed.id() == keys.inputIndex())
-                    .filter(
-                        feed -> hasOneTextPerValue(feed.columns().getFirst().type(), column.type()))
-                    .forEach(feeds::add);
+                fragment.fragmentInputs().stream()
+                    .filter(fragmentInput -> fragmentInput.id() == keys.inputIndex())
+                    .filter(fragmentInput ->
+                        hasOneTextPerValue(
+                            fragmentInput.columns().getFirst().type(), column.type()))
+                    .forEach(fragmentInputs::add);
               }
             }
           }
         });
     return fragment.estimate().cost().reads().stream().anyMatch(Cost.TableRead::isFullScan)
         ? Optional.empty()
-        : feeds.stream().max(comparingDouble(Feed::countRows));
+        : fragmentInputs.stream().max(comparingDouble(FragmentInput::countRows));
   }
 
   /** Keys are assigned to statements by their text, so no two texts may match one stored value. */

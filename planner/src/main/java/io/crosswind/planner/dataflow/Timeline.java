@@ -93,10 +93,10 @@ public final class Timeline {
 
   private double sumInputWork(Fragment consumer, int firstSequenceNumber, Set<Dataset> visited) {
     double seconds = 0;
-    for (Feed feed : consumer.feeds()) {
-      if (feed.producer().getSequenceNumber() >= firstSequenceNumber
-          && visited.add(feed.producer())) {
-        for (Fragment fragment : feed.producer().getFragments()) {
+    for (FragmentInput fragmentInput : consumer.fragmentInputs()) {
+      if (fragmentInput.producer().getSequenceNumber() >= firstSequenceNumber
+          && visited.add(fragmentInput.producer())) {
+        for (Fragment fragment : fragmentInput.producer().getFragments()) {
           seconds +=
               getSchedule(fragment).workSeconds()
                   + sumInputWork(fragment, firstSequenceNumber, visited);
@@ -126,19 +126,21 @@ public final class Timeline {
       startSeconds.put(
           node, costModel.predictTransferSeconds(costModel.getCoordinatorNode(), node, 0));
     }
-    for (Feed feed : fragment.feeds()) {
-      double byteCount = feed.countBytes();
+    for (FragmentInput fragmentInput : fragment.fragmentInputs()) {
+      double byteCount = fragmentInput.countBytes();
       inputByteCount += byteCount;
-      for (Fragment producer : feed.producer().getFragments()) {
+      for (Fragment producer : fragmentInput.producer().getFragments()) {
         double ownByteCount =
-            byteCount * Math.min(1, producer.estimate().rowCount() / feed.producer().rowCount());
+            byteCount
+                * Math.min(1, producer.estimate().rowCount() / fragmentInput.producer().rowCount());
         for (Map.Entry<String, Double> share : nodeShares.entrySet()) {
           Arrival arrival =
               predictArrival(
                   getSchedule(producer),
-                  ownByteCount * (feed.routing() == Routing.PARTITION ? share.getValue() : 1),
+                  ownByteCount
+                      * (fragmentInput.routing() == Routing.PARTITION ? share.getValue() : 1),
                   share.getKey(),
-                  feed.routing());
+                  fragmentInput.routing());
           startSeconds.merge(share.getKey(), arrival.seconds(), Math::max);
           workSeconds += arrival.linkSeconds();
         }
@@ -165,7 +167,7 @@ public final class Timeline {
             new Work(
                 work.rowCount(),
                 work.byteCount(),
-                MERGED_WORK_FRACTION * work.idleSeconds(),
+                MERGED_WORK_FRACTION * work.cpuSeconds(),
                 work.pageReads());
       }
       double seconds = costModel.predictStageSeconds(placement.site(), work, inputByteCount);

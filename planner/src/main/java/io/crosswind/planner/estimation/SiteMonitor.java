@@ -71,8 +71,8 @@ public final class SiteMonitor {
     private double weight;
     private final double storageFraction;
 
-    /** While the stage runs, its exposure minus the site's. */
-    private Exposure exposure = Exposure.ZERO;
+    /** While the stage runs, its load integral minus the site's. */
+    private LoadIntegral loadIntegral = LoadIntegral.ZERO;
 
     private boolean isReportedOverdue;
 
@@ -81,8 +81,8 @@ public final class SiteMonitor {
 
     private double chunkSeconds;
 
-    /** The stage's exposure when {@link #chunkService} last grew. */
-    private Exposure chunkExposure = Exposure.ZERO;
+    /** The stage's load integral when {@link #chunkService} last grew. */
+    private LoadIntegral chunkLoadIntegral = LoadIntegral.ZERO;
 
     /** The stages that share its statement, including itself. */
     private int memberCount = 1;
@@ -98,26 +98,26 @@ public final class SiteMonitor {
       this.work = work;
       isChunked = dispatchLoad.findScheduledScan(work.expected()).isPresent();
       idleSeconds = dispatchLoad.computeIdleSeconds(work.expected());
-      storageFraction = idleSeconds == 0 ? 0 : 1 - work.expected().idleSeconds() / idleSeconds;
+      storageFraction = idleSeconds == 0 ? 0 : 1 - work.expected().cpuSeconds() / idleSeconds;
     }
   }
 
   /**
    * A finished stage.
    *
-   * @param exposure what the load model assumed while the stage ran
+   * @param loadIntegral what the load model assumed while the stage ran
    * @param maxExternalSlowdown bounds the slowdown that is not the stage's own doing
    */
   private record Sample(
       WorkEstimate work,
       double expectedSeconds,
       StageProgress progress,
-      Exposure exposure,
+      LoadIntegral loadIntegral,
       double storageFraction,
       double maxExternalSlowdown,
       double finishSeconds) {
     double computeSlowdown() {
-      return exposure.computeSlowdown(storageFraction);
+      return loadIntegral.computeSlowdown(storageFraction);
     }
   }
 
@@ -137,8 +137,8 @@ public final class SiteMonitor {
 
   private double updateSeconds;
 
-  /** The exposure of a stage that has been running since the start. */
-  private Exposure exposure = Exposure.ZERO;
+  /** The load integral of a stage that has been running since the start. */
+  private LoadIntegral loadIntegral = LoadIntegral.ZERO;
 
   private double runningStageSeconds;
 
@@ -171,7 +171,7 @@ public final class SiteMonitor {
     // The site's running sums would never recover from one value that is not finite.
     var stage =
         new TrackedStage(
-            Double.isFinite(work.expected().idleSeconds())
+            Double.isFinite(work.expected().cpuSeconds())
                 ? work
                 : new WorkEstimate(
                     work.logicalKey(), new WorkEstimate.Work(0, 0, 0), Double.POSITIVE_INFINITY),
@@ -219,7 +219,7 @@ public final class SiteMonitor {
       runningCount++;
       runningWeight += stage.weight;
       stage.hasRun = true;
-      stage.exposure = stage.exposure.addScaled(exposure, -1);
+      stage.loadIntegral = stage.loadIntegral.addScaled(loadIntegral, -1);
       if (!stage.isChunked && !stage.isMerged()) {
         storage.recordStart(idleSeconds, stage.storageFraction);
       }
@@ -229,7 +229,7 @@ public final class SiteMonitor {
     } else if (!isRunning && stage.isRunning) {
       runningCount--;
       runningWeight = runningCount == 0 ? 0 : runningWeight - stage.weight;
-      stage.exposure = stage.exposure.addScaled(exposure, 1);
+      stage.loadIntegral = stage.loadIntegral.addScaled(loadIntegral, 1);
     }
     stage.isRunning = isRunning;
     stage.isReady = progress.state() != StageProgress.State.WAITING;
@@ -249,7 +249,7 @@ public final class SiteMonitor {
                   stage.work,
                   stage.idleSeconds,
                   progress,
-                  stage.exposure,
+                  stage.loadIntegral,
                   storageFraction,
                   computeMaxExternalSlowdown(stage, storageFraction),
                   nowSeconds));
@@ -265,7 +265,8 @@ public final class SiteMonitor {
     }
     if (stage.isMerged()) {
       double idleSeconds =
-          computeServerSeconds(progress) / stage.exposure.computeSlowdown(stage.storageFraction);
+          computeServerSeconds(progress)
+              / stage.loadIntegral.computeSlowdown(stage.storageFraction);
       merges.recordMember(shape, stage.memberCount, idleSeconds / (stage.idleSeconds + 1e-6));
     } else if (progress.queueSeconds() > stage.idleSeconds) {
       merges.recordQueuedStatement(shape);
@@ -335,10 +336,11 @@ public final class SiteMonitor {
   /** Rescales the service that running stages were credited between a step and its detection. */
   private void correctService(double unnoticedSeconds, double rateRatio) {
     for (TrackedStage stage : stages) {
-      Exposure attained = stage.exposure.addScaled(exposure, 1);
+      LoadIntegral attained = stage.loadIntegral.addScaled(loadIntegral, 1);
       if (stage.isRunning && attained.seconds() > 0) {
         double service = attained.cpuService() * Math.min(1, unnoticedSeconds / attained.seconds());
-        stage.exposure = stage.exposure.addScaled(new Exposure(0, service, 0, 0, 0), rateRatio - 1);
+        stage.loadIntegral =
+            stage.loadIntegral.addScaled(new LoadIntegral(0, service, 0, 0, 0), rateRatio - 1);
       }
     }
   }
@@ -408,7 +410,7 @@ public final class SiteMonitor {
   private double computeMaxExternalSlowdown(TrackedStage stage, double storageFraction) {
     return prober.getActivityChangeCount() == stage.dispatchActivityChangeCount
         ? stage.dispatchLoad.computeSlowdown(
-            1 + stage.exposure.computeOtherStageCount(), storageFraction)
+            1 + stage.loadIntegral.computeOtherStageCount(), storageFraction)
         : Double.POSITIVE_INFINITY;
   }
 
@@ -430,7 +432,8 @@ public final class SiteMonitor {
   /** Returns the CPU time that the stage has received, in idle seconds; 0 if it is merged. */
   public double getAttainedCpuSeconds(TrackedStage stage, StageProgress progress) {
     StageProgress.ScanProgress scan = progress.scan();
-    Exposure attained = stage.isRunning ? stage.exposure.addScaled(exposure, 1) : stage.exposure;
+    LoadIntegral attained =
+        stage.isRunning ? stage.loadIntegral.addScaled(loadIntegral, 1) : stage.loadIntegral;
     if (stage.isMerged()) {
       return getAttainedService(stage);
     }
@@ -440,19 +443,20 @@ public final class SiteMonitor {
     }
     // Load that came after a chunk has not delayed it.
     if (scan.busySeconds() > stage.chunkSeconds) {
-      Exposure recent = attained.addScaled(stage.chunkExposure, -1);
+      LoadIntegral recent = attained.addScaled(stage.chunkLoadIntegral, -1);
       stage.chunkService +=
           (scan.busySeconds() - stage.chunkSeconds)
               / (recent.seconds() > TIMING_NOISE_SECONDS ? recent : attained).computeSlowdown(0);
       stage.chunkSeconds = scan.busySeconds();
-      stage.chunkExposure = attained;
+      stage.chunkLoadIntegral = attained;
     }
     return stage.chunkService;
   }
 
   /** Returns the idle seconds of work that the stage has received, as of the last update. */
   public double getAttainedService(TrackedStage stage) {
-    Exposure attained = stage.isRunning ? stage.exposure.addScaled(exposure, 1) : stage.exposure;
+    LoadIntegral attained =
+        stage.isRunning ? stage.loadIntegral.addScaled(loadIntegral, 1) : stage.loadIntegral;
     return stage.isMerged()
         ? 0
         : attained.seconds() / attained.computeSlowdown(stage.storageFraction);
@@ -474,7 +478,7 @@ public final class SiteMonitor {
           (runningWeight + storage.getDisk().scans().runningChunkCount()) * seconds;
       LoadState state = getCurrentLoad(nowSeconds, runningCount);
       var rates =
-          new Exposure(
+          new LoadIntegral(
               1,
               1
                   / (runningWeight == 0
@@ -483,7 +487,7 @@ public final class SiteMonitor {
               1 / state.computeSlowdown(runningWeight, 1),
               Math.max(0, runningWeight - 1),
               storage.getSessionCount());
-      exposure = exposure.addScaled(rates, seconds);
+      loadIntegral = loadIntegral.addScaled(rates, seconds);
     }
     updateSeconds = nowSeconds;
   }
@@ -493,7 +497,7 @@ public final class SiteMonitor {
     double deviation = computeDeviation(sample);
     // Probes have followed the load during a long stage, and its query may be repeated at once.
     if (Math.abs(computeLogRatio(sample)) > OUTLIER_DEVIATION_COUNT * deviation
-        && sample.exposure().seconds() < MAX_DEFERRAL_SECONDS) {
+        && sample.loadIntegral().seconds() < MAX_DEFERRAL_SECONDS) {
       prober.requestGapProbe();
       deferredSamples.add(sample);
     } else {
@@ -517,14 +521,14 @@ public final class SiteMonitor {
               computeServerSeconds(sample.progress()) / slowdown * sample.storageFraction(),
               storage.computeMaxWaitSeconds(sample.work().expected()));
       // Beside other reads, the error is more likely that of the assumed contention.
-      double contention = Math.max(1 + sample.exposure().computeOtherStageCount(), slowdown);
+      double contention = Math.max(1 + sample.loadIntegral().computeOtherStageCount(), slowdown);
       storage.recordWait(sample.work().expected(), waitSeconds, 1 / (contention * contention));
     }
   }
 
   /** Attributes a stage's unexplained time to the resource at which it spent most of its time. */
   private void recordResidual(double nowSeconds, Sample sample) {
-    Exposure stage = sample.exposure();
+    LoadIntegral stage = sample.loadIntegral();
     double logRatio = computeLogRatio(sample);
     double storageShare =
         sample.storageFraction() * stage.computeSlowdown(1) / sample.computeSlowdown();

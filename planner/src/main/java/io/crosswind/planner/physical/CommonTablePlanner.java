@@ -15,7 +15,7 @@ import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
-import io.crosswind.planner.dataflow.FeedAnalysis;
+import io.crosswind.planner.dataflow.FragmentInputAnalysis;
 import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.rules.CommonTables;
@@ -160,7 +160,7 @@ final class CommonTablePlanner {
                 operator instanceof CommonTableScan(int id, var columns)
                     ? new Relation.Input(id, columns)
                     : operator);
-    return FeedAnalysis.listRequiredFeeds(step).contains(recursion.tableId());
+    return FragmentInputAnalysis.listRequiredInputs(step).contains(recursion.tableId());
   }
 
   /** The coordinator holds each iteration, so that an empty one ends all later ones at once. */

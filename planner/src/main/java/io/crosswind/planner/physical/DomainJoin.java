@@ -21,7 +21,7 @@ import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.cardinality.Estimate;
 import io.crosswind.planner.dataflow.Dataset;
-import io.crosswind.planner.dataflow.Feed;
+import io.crosswind.planner.dataflow.FragmentInput;
 import io.crosswind.planner.locality.Location;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.transfer.KeyFilterPushdown;
@@ -96,14 +96,15 @@ final class DomainJoin {
 
   Dataset planJoin() {
     Location location = findLocation().orElseThrow();
-    Feed feed = builder.dataflow.createKeyFeed(outer.share(), outerVariables);
-    var values = new Aggregate(new Relation.Input(feed.id(), domain), domain, List.of(), List.of());
+    FragmentInput fragmentInput = builder.dataflow.createKeyInput(outer.share(), outerVariables);
+    var values =
+        new Aggregate(new Relation.Input(fragmentInput.id(), domain), domain, List.of(), List.of());
     Relation inner =
         Relations.substitute(relation, KeyFilterPushdown.mapByPosition(outerVariables, domain));
     return builder.sourcePlanner.createStatement(
         new Join(JoinKind.INNER, values, inner, Constant.TRUE),
         location,
-        List.of(feed),
+        List.of(fragmentInput),
         estimateRows(location),
         Fingerprints.mix(query.getKey(relation, "domain"), outer.getLogicalKey()));
   }

@@ -6,8 +6,8 @@ import io.crosswind.planner.algebra.Relation.SetOperation;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
-import io.crosswind.planner.dataflow.Feed;
 import io.crosswind.planner.dataflow.Fragment;
+import io.crosswind.planner.dataflow.FragmentInput;
 import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.dataflow.Task;
 import io.crosswind.planner.plan.Operation;
@@ -63,12 +63,14 @@ final class Guards {
   }
 
   private Dataset passRows(Operation.Guard guard, Dataset rows, List<Dataset> witnesses) {
-    List<Feed> feeds = new ArrayList<>(List.of(dataflow.createFeed(rows, Routing.ALL)));
-    witnesses.forEach(witness -> feeds.add(dataflow.createFeed(witness, List.of(), Routing.ALL)));
+    List<FragmentInput> fragmentInputs =
+        new ArrayList<>(List.of(dataflow.createFragmentInput(rows, Routing.ALL)));
+    witnesses.forEach(witness ->
+        fragmentInputs.add(dataflow.createFragmentInput(witness, List.of(), Routing.ALL)));
     return dataflow.createDataset(
         dataflow.createFragment(
             new Task.Selection(List.of(), _ -> guard),
-            feeds,
+            fragmentInputs,
             dataflow.placeAtCoordinator(),
             rows.getEstimate(),
             Fragment.UNLEARNED_SHAPE,

@@ -20,8 +20,8 @@ import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.dataflow.Engine;
-import io.crosswind.planner.dataflow.Feed;
 import io.crosswind.planner.dataflow.Fragment;
+import io.crosswind.planner.dataflow.FragmentInput;
 import io.crosswind.planner.dataflow.Placement;
 import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.dataflow.Task;
@@ -172,7 +172,7 @@ final class JoinPlacer {
     }
     Fragment statement = left.getFragments().getFirst();
     // A join above an aggregate spares it no row, as the same keys in a filter below it would.
-    if (blocksJoinKeys(statement) && statement.feeds().isEmpty()) {
+    if (blocksJoinKeys(statement) && statement.fragmentInputs().isEmpty()) {
       return null;
     }
     if (!right.columns().stream()
@@ -185,7 +185,7 @@ final class JoinPlacer {
         dataflow.extendStatement(
             removeKeysOf(statement, right),
             join,
-            List.of(dataflow.createFeed(right, Routing.ALL)),
+            List.of(dataflow.createFragmentInput(right, Routing.ALL)),
             true);
     return dataflow.createDataset(
         joined, new Dataset.Properties(false, left.getProperties().partitionKeys(), List.of()));
@@ -201,14 +201,17 @@ final class JoinPlacer {
         || statement.estimate().cost().reads().stream().anyMatch(Cost.TableRead::isLongScan)) {
       return statement;
     }
-    List<Feed> feeds = new ArrayList<>(statement.feeds());
-    Predicate<Scalar> removeFeed =
+    List<FragmentInput> fragmentInputs = new ArrayList<>(statement.fragmentInputs());
+    Predicate<Scalar> removeFragmentInput =
         conjunct ->
             conjunct instanceof ArrayComparison(var _, var _, var _, InputArray keys)
-                && feeds.removeIf(feed ->
-                    feed.id() == keys.inputIndex()
-                        && (feed.producer().equals(shipped)
-                            || shipped.getProperties().origins().contains(feed.producer())));
+                && fragmentInputs.removeIf(fragmentInput ->
+                    fragmentInput.id() == keys.inputIndex()
+                        && (fragmentInput.producer().equals(shipped)
+                            || shipped
+                                .getProperties()
+                                .origins()
+                                .contains(fragmentInput.producer())));
     Relation relation =
         Relations.rewrite(
             task.relation(),
@@ -217,12 +220,12 @@ final class JoinPlacer {
                     ? Relations.filter(
                         input,
                         Scalars.listConjuncts(condition).stream()
-                            .filter(removeFeed.negate())
+                            .filter(removeFragmentInput.negate())
                             .toList())
                     : operator);
     return new Fragment(
         new Task.Evaluation(Engine.SOURCE, relation, task.divisibleScans()),
-        feeds,
+        fragmentInputs,
         statement.placements(),
         statement.estimate(),
         statement.priorRowCount(),

@@ -29,7 +29,7 @@ import io.crosswind.planner.cardinality.Cost;
 import io.crosswind.planner.cardinality.Estimate;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
-import io.crosswind.planner.dataflow.Feed;
+import io.crosswind.planner.dataflow.FragmentInput;
 import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.transfer.JoinGraph;
@@ -44,7 +44,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes key filters into one statement, as conditions on its scans, and collects their feeds. */
+/** Writes key filters into one statement, as conditions on its scans, and collects their inputs. */
 final class KeyPredicates {
   /** With more values than this in two columns of a key, their combinations are too many. */
   private static final double MAX_SEPARATE_KEY_COUNT = 30;
@@ -65,7 +65,7 @@ final class KeyPredicates {
   private final PlanBuilder builder;
   private final Dataflow dataflow;
 
-  private final List<Feed> feeds = new ArrayList<>();
+  private final List<FragmentInput> fragmentInputs = new ArrayList<>();
   private boolean hasCorrelatedJoin;
 
   KeyPredicates(PlanBuilder builder) {
@@ -94,8 +94,8 @@ final class KeyPredicates {
         each -> Relations.isBarrier(each) || !KeyFilterPushdown.listGroupKeys(each).isEmpty());
   }
 
-  List<Feed> listFeeds() {
-    return feeds;
+  List<FragmentInput> listFragmentInputs() {
+    return fragmentInputs;
   }
 
   boolean hasCorrelatedJoin() {
@@ -227,8 +227,8 @@ final class KeyPredicates {
   }
 
   private Scalar createArrayPredicate(Dataset source, KeyFilter filter) {
-    Feed feed = addKeyFeed(source, List.of(filter));
-    var keys = new InputArray(feed.id(), 0, Types.arrayOf(chooseElementType(filter)));
+    FragmentInput fragmentInput = addKeyInput(source, List.of(filter));
+    var keys = new InputArray(fragmentInput.id(), 0, Types.arrayOf(chooseElementType(filter)));
     Scalar match = new ArrayComparison(Comparator.EQUAL, true, filter.target(), keys);
     if (!filter.keepsNulls()) {
       return match;
@@ -243,15 +243,15 @@ final class KeyPredicates {
   }
 
   private Join createSemiJoin(Relation scan, Dataset source, List<KeyFilter> filters) {
-    Feed feed = addKeyFeed(source, filters);
+    FragmentInput fragmentInput = addKeyInput(source, filters);
     List<Variable> keys =
-        feed.columns().stream()
+        fragmentInput.columns().stream()
             .map(each -> builder.query.allocator.createVariable(each.type()))
             .toList();
     return new Join(
         JoinKind.SEMI,
         scan,
-        new Relation.Input(feed.id(), keys),
+        new Relation.Input(fragmentInput.id(), keys),
         Scalars.conjoin(
             IntStream.range(0, keys.size())
                 .mapToObj(index ->
@@ -276,8 +276,8 @@ final class KeyPredicates {
               bound.key()));
     }
     Dataset extremes = computeExtremes(dataflow, source, calls);
-    Feed feed = dataflow.createKeyFeed(extremes, extremes.columns());
-    feeds.add(feed);
+    FragmentInput fragmentInput = dataflow.createKeyInput(extremes, extremes.columns());
+    fragmentInputs.add(fragmentInput);
     List<Scalar> ranges = new ArrayList<>();
     for (int subscript = 1; subscript <= extremes.countParts(); subscript++) {
       List<Scalar> comparisons = new ArrayList<>();
@@ -286,7 +286,7 @@ final class KeyPredicates {
         var value =
             new Template(
                 List.of("(", ")[" + subscript + "]"),
-                List.of(new InputArray(feed.id(), index, Types.arrayOf(type))),
+                List.of(new InputArray(fragmentInput.id(), index, Types.arrayOf(type))),
                 List.of(),
                 type);
         comparisons.add(
@@ -298,7 +298,7 @@ final class KeyPredicates {
   }
 
   /** A node beside the producer computes the keys that are not columns. */
-  private Feed addKeyFeed(Dataset source, List<KeyFilter> filters) {
+  private FragmentInput addKeyInput(Dataset source, List<KeyFilter> filters) {
     List<Variable> keys = new ArrayList<>();
     List<Assignment> assignments = new ArrayList<>();
     for (KeyFilter filter : filters) {
@@ -316,8 +316,8 @@ final class KeyPredicates {
           dataflow.applyAtNodes(
               copy, new Project(Dataflow.createPlaceholder(copy), assignments, false));
     }
-    Feed feed = dataflow.createKeyFeed(producer, keys);
-    feeds.add(feed);
-    return feed;
+    FragmentInput fragmentInput = dataflow.createKeyInput(producer, keys);
+    fragmentInputs.add(fragmentInput);
+    return fragmentInput;
   }
 }

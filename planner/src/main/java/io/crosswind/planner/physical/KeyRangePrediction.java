@@ -135,7 +135,7 @@ final class KeyRangePrediction {
         builder.sourcePlanner.createStatement(
             predicates.insertFilters(relation, predicted),
             location,
-            predicates.listFeeds(),
+            predicates.listFragmentInputs(),
             builder.estimator.estimateRows(relation, createBounds(key, key, source)),
             Fingerprints.mix(query.getKey(relation, "predicted"), source.getLogicalKey()));
 

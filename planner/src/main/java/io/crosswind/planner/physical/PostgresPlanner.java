@@ -27,7 +27,7 @@ import io.crosswind.planner.cardinality.Cost;
 import io.crosswind.planner.cardinality.Estimate;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.dataflow.Dataset;
-import io.crosswind.planner.dataflow.Feed;
+import io.crosswind.planner.dataflow.FragmentInput;
 import io.crosswind.planner.dataflow.Orderings;
 import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.dataflow.Timeline;
@@ -57,7 +57,7 @@ import org.jspecify.annotations.Nullable;
 final class PostgresPlanner {
   private final PlanBuilder builder;
   private final LogicalQuery query;
-  private final List<Feed> feeds = new ArrayList<>();
+  private final List<FragmentInput> fragmentInputs = new ArrayList<>();
 
   /** The inputs so far, latest first. Each has every value, but NULL, that its columns take. */
   private final Deque<Dataset> inputs = new ArrayDeque<>();
@@ -114,7 +114,7 @@ final class PostgresPlanner {
     Dataset result =
         builder.dataflow.evaluateAtCoordinator(
             rewritten,
-            feeds,
+            fragmentInputs,
             estimate.withCost(Cost.ZERO.addSeconds(seconds)),
             query.getKey(original, "local"));
     if (!GuardCondition.listGuardIds(rewritten).isEmpty()) {
@@ -170,11 +170,12 @@ final class PostgresPlanner {
   }
 
   private Relation addInput(Dataset dataset) {
-    Feed feed = builder.dataflow.createFeed(dataset.share(), Routing.ALL);
-    feeds.add(feed);
+    FragmentInput fragmentInput =
+        builder.dataflow.createFragmentInput(dataset.share(), Routing.ALL);
+    fragmentInputs.add(fragmentInput);
     dataset.getProperties().origins().reversed().forEach(inputs::addFirst);
     inputs.addFirst(dataset);
-    return feed.toRelation();
+    return fragmentInput.toRelation();
   }
 
   private Relation rewriteOperator(Relation operator, List<KeyFilter> filters) {
@@ -301,7 +302,7 @@ final class PostgresPlanner {
    * Returns the rows of a correlated subtree for all outer rows together, as a source of keys. It
    * is evaluated only if a statement waits for them.
    *
-   * @param rewritten {@code subtree} over this stage's feeds
+   * @param rewritten {@code subtree} over this stage's inputs
    */
   private Optional<Dataset> evaluateForOuterRows(Relation subtree, Relation rewritten) {
     Set<Variable> outerVariables = query.listFreeVariables(subtree);
@@ -322,20 +323,21 @@ final class PostgresPlanner {
             rewritten, each -> each instanceof Recursion || each instanceof CommonTableScan)) {
       return Optional.empty();
     }
-    Feed outerFeed = builder.dataflow.createFeed(outer, List.copyOf(outerVariables), Routing.ALL);
-    List<Feed> ownFeeds = new ArrayList<>(List.of(outerFeed));
-    feeds.stream()
-        .filter(feed -> Relations.contains(rewritten, feed.toRelation()::equals))
-        .forEach(ownFeeds::add);
+    FragmentInput outerInput =
+        builder.dataflow.createFragmentInput(outer, List.copyOf(outerVariables), Routing.ALL);
+    List<FragmentInput> ownInputs = new ArrayList<>(List.of(outerInput));
+    fragmentInputs.stream()
+        .filter(fragmentInput -> Relations.contains(rewritten, fragmentInput.toRelation()::equals))
+        .forEach(ownInputs::add);
     Estimate once = builder.estimator.estimateRows(subtree);
     double rowCount = outer.rowCount() * once.rowCount();
     double seconds = WorkFormulas.estimateJoinSeconds(outer.rowCount(), rowCount, rowCount);
     Dataset rows =
         builder.dataflow.evaluateAtCoordinator(
             Relations.project(
-                new Join(JoinKind.INNER, outerFeed.toRelation(), rewritten, Constant.TRUE),
+                new Join(JoinKind.INNER, outerInput.toRelation(), rewritten, Constant.TRUE),
                 subtree.columns()),
-            ownFeeds,
+            ownInputs,
             builder
                 .estimator
                 .createEstimate(subtree, rowCount)

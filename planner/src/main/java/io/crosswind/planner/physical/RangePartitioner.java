@@ -76,7 +76,7 @@ final class RangePartitioner {
     return dataflow.createDataset(
         dataflow.createFragment(
             new Task.Concatenation(new Operation.Concatenation(/* interleavesProducers= */ false)),
-            List.of(dataflow.createFeed(sorted, Routing.ALL)),
+            List.of(dataflow.createFragmentInput(sorted, Routing.ALL)),
             dataflow.placeAtCoordinator(),
             sorted.getEstimate(),
             Fragment.UNLEARNED_SHAPE,
@@ -116,8 +116,8 @@ final class RangePartitioner {
                             .toList(),
                         rangeCount)),
             List.of(
-                dataflow.createFeed(input, Routing.SAME_NODE),
-                dataflow.createFeed(sampleKeys(input, rangeCount), Routing.ALL)),
+                dataflow.createFragmentInput(input, Routing.SAME_NODE),
+                dataflow.createFragmentInput(sampleKeys(input, rangeCount), Routing.ALL)),
             input.listNodePlacements(),
             estimate,
             Fragment.UNLEARNED_SHAPE,
@@ -134,7 +134,7 @@ final class RangePartitioner {
     return dataflow.createDataset(
         dataflow.createFragment(
             new Task.Summary(new Operation.RowSample(rowCount)),
-            List.of(dataflow.createFeed(input, keyColumns, Routing.SAME_NODE)),
+            List.of(dataflow.createFragmentInput(input, keyColumns, Routing.SAME_NODE)),
             placements,
             input
                 .getEstimate()

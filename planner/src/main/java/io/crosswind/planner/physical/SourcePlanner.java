@@ -16,7 +16,7 @@ import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.dataflow.Engine;
-import io.crosswind.planner.dataflow.Feed;
+import io.crosswind.planner.dataflow.FragmentInput;
 import io.crosswind.planner.dataflow.Orderings;
 import io.crosswind.planner.dataflow.PartitionSelection;
 import io.crosswind.planner.dataflow.Placement;
@@ -167,10 +167,14 @@ final class SourcePlanner {
 
   /** Creates a statement at the sources of {@code location}, without any key filter. */
   Dataset createStatement(
-      Relation relation, Location location, List<Feed> feeds, Estimate estimate, long logicalKey) {
+      Relation relation,
+      Location location,
+      List<FragmentInput> fragmentInputs,
+      Estimate estimate,
+      long logicalKey) {
     return createDataset(
         new Task.Evaluation(Engine.SOURCE, relation, List.of()),
-        feeds,
+        fragmentInputs,
         location,
         estimate,
         Fingerprints.hashRelation(relation),
@@ -265,7 +269,7 @@ final class SourcePlanner {
             predicates.hasCorrelatedJoin()
                 ? List.of()
                 : query.locator.listDivisibleScans(relation)),
-        predicates.listFeeds(),
+        predicates.listFragmentInputs(),
         location,
         builder.estimator.estimateRows(relation, filters),
         shape,
@@ -274,7 +278,7 @@ final class SourcePlanner {
 
   private Dataset createDataset(
       Task.Evaluation task,
-      List<Feed> feeds,
+      List<FragmentInput> fragmentInputs,
       Location location,
       Estimate estimate,
       long shape,
@@ -292,7 +296,7 @@ final class SourcePlanner {
                     requireNonNull(servers.get(sources.get(index))), shares[index] / totalShare))
             .toList();
     return dataflow.createDataset(
-        dataflow.createFragment(task, feeds, placements, estimate, shape, logicalKey),
+        dataflow.createFragment(task, fragmentInputs, placements, estimate, shape, logicalKey),
         new Dataset.Properties(
             placements.size() == 1 && Orderings.isOrdered(task.relation()),
             location.partitionKeys().stream().map(List::of).toList(),

@@ -98,7 +98,8 @@ final class TrackJoin {
     return dataflow.createDataset(
         dataflow.createFragment(
             new Task.Summary(new Operation.KeySummaryBuild()),
-            List.of(dataflow.createFeed(inputs.left(), inputs.leftKeys(), Routing.SAME_NODE)),
+            List.of(
+                dataflow.createFragmentInput(inputs.left(), inputs.leftKeys(), Routing.SAME_NODE)),
             List.of(Placement.ofNode(node, 1)),
             estimate,
             Fragment.UNLEARNED_SHAPE,
@@ -126,8 +127,8 @@ final class TrackJoin {
             columns ->
                 new Operation.KeySummaryProbe(keys.stream().map(columns::indexOf).toList(), false)),
         List.of(
-            dataflow.createFeed(inputs.right(), Routing.SAME_NODE),
-            dataflow.createFeed(summary, Routing.ALL)),
+            dataflow.createFragmentInput(inputs.right(), Routing.SAME_NODE),
+            dataflow.createFragmentInput(summary, Routing.ALL)),
         placements,
         rightRows
             .withRowCount(matchCount)

@@ -8,7 +8,7 @@ import java.util.Optional;
  *
  * @param logicalKey identifies the rows that the stage computes in this query, on whatever site, so
  *     that replanning can replace the estimate with the observed row count
- * @param logDeviation the standard deviation of the logarithm of the expected idle seconds
+ * @param logDeviation the standard deviation of the logarithm of the expected CPU time
  */
 public record WorkEstimate(long logicalKey, Work expected, double logDeviation) {
   /** Returns the estimate of a stage from which no model learns. */
@@ -20,17 +20,17 @@ public record WorkEstimate(long logicalKey, Work expected, double logDeviation) 
    * An amount of work.
    *
    * @param byteCount the size of the output as uncompressed text
-   * @param idleSeconds the CPU time: the execution time on one idle core, with all pages cached
+   * @param cpuSeconds the CPU time: the execution time on one idle core, with all pages cached
    * @param pageReads one entry for each time that a source stage reads a table
    */
   public record Work(
-      double rowCount, double byteCount, double idleSeconds, List<PageReads> pageReads) {
-    public Work(double rowCount, double byteCount, double idleSeconds) {
-      this(rowCount, byteCount, idleSeconds, List.of());
+      double rowCount, double byteCount, double cpuSeconds, List<PageReads> pageReads) {
+    public Work(double rowCount, double byteCount, double cpuSeconds) {
+      this(rowCount, byteCount, cpuSeconds, List.of());
     }
 
     public Work withPageReads(List<PageReads> newPageReads) {
-      return new Work(rowCount, byteCount, idleSeconds, newPageReads);
+      return new Work(rowCount, byteCount, cpuSeconds, newPageReads);
     }
 
     public Optional<PageReads> findChunkedScan() {

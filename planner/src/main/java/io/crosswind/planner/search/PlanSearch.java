@@ -256,7 +256,7 @@ public final class PlanSearch implements PlanSpace {
       for (Stage stage : plan.stages()) {
         Work work = stage.work().expected();
         seconds +=
-            (work.idleSeconds() + WorkFormulas.estimateTransferSeconds(work.byteCount()))
+            (work.cpuSeconds() + WorkFormulas.estimateTransferSeconds(work.byteCount()))
                 * observations.getRemainingFraction(stage.work().logicalKey());
       }
       return seconds;

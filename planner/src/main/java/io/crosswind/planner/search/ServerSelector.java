@@ -136,7 +136,7 @@ final class ServerSelector {
     return new Work(
         first.rowCount() + second.rowCount(),
         first.byteCount() + second.byteCount(),
-        first.idleSeconds() + second.idleSeconds(),
+        first.cpuSeconds() + second.cpuSeconds(),
         Stream.concat(first.pageReads().stream(), second.pageReads().stream()).toList());
   }
 

@@ -370,13 +370,13 @@ class SiteMonitorTest {
             * (1 - finished.networkSeconds() / finished.executionSeconds());
     var _ =
         workModel.recordSample(
-            new WorkModel.Sample(SECONDS, 0, Math.log(seconds / prior.idleSeconds()), 1));
+            new WorkModel.Sample(SECONDS, 0, Math.log(seconds / prior.cpuSeconds()), 1));
   }
 
   private WorkEstimate estimateWork(WorkEstimate.Work prior) {
     var corrections = new QueryCorrections();
     corrections.attachModel(workModel, 0);
-    Quantity.Term seconds = corrections.correctTerm(prior.idleSeconds(), SECONDS);
+    Quantity.Term seconds = corrections.correctTerm(prior.cpuSeconds(), SECONDS);
     return new WorkEstimate(
         0,
         new WorkEstimate.Work(
@@ -394,7 +394,7 @@ class SiteMonitorTest {
   }
 
   private double getExpectedSeconds() {
-    return estimateWork(PRIOR).expected().idleSeconds();
+    return estimateWork(PRIOR).expected().cpuSeconds();
   }
 
   private LoadState getLoad() {

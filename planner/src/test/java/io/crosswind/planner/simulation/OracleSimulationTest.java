@@ -75,7 +75,7 @@ class OracleSimulationTest {
       double sourceSeconds =
           fixed.get(index).plan().stages().stream()
               .filter(stage -> stage.site() instanceof Site.Server)
-              .mapToDouble(stage -> stage.work().expected().idleSeconds())
+              .mapToDouble(stage -> stage.work().expected().cpuSeconds())
               .sum();
       times.add(
           new Times(

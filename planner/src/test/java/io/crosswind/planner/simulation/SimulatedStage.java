@@ -53,7 +53,7 @@ final class SimulatedStage {
     tracking.complete(getMonitor().addStage(getNowSeconds(), stage.work()));
     var _ =
         inputs.thenRun(
-            () -> cluster.getSite(stage.site()).runStage(work.idleSeconds(), this::continueRun));
+            () -> cluster.getSite(stage.site()).runStage(work.cpuSeconds(), this::continueRun));
   }
 
   void cancel() {

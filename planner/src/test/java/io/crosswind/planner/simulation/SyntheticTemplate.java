@@ -29,7 +29,7 @@ record SyntheticTemplate(int id, List<String> sources, double idleSeconds, doubl
     double noise = Math.exp(random.nextGaussian(0, WORK_LOG_NOISE));
     WorkEstimate.Work expected = stage.work().expected();
     return new WorkEstimate.Work(
-        expected.rowCount() * noise, expected.byteCount() * noise, expected.idleSeconds() * noise);
+        expected.rowCount() * noise, expected.byteCount() * noise, expected.cpuSeconds() * noise);
   }
 
   /** Returns the plans of one instance, whose constants multiply all work by {@code scale}. */

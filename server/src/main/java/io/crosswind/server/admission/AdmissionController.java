@@ -30,7 +30,7 @@ public final class AdmissionController {
   private final LongSupplier nanoClock;
   private final Function<String, SiteStalls> stallsByNode;
   private final Supplier<LimitsConfig> limits;
-  private final UserLedger ledger;
+  private final UserUsageTracker usageTracker;
   private final LinkBacklogs remoteBacklogs;
   private final Map<Object, DelayController> controllers = new ConcurrentHashMap<>();
   private final StaleCostModel staleModel;
@@ -54,12 +54,12 @@ public final class AdmissionController {
       LongSupplier nanoClock) {
     this.stallsByNode = stallsByNode;
     this.nanoClock = nanoClock;
-    ledger = new UserLedger(nanoClock);
+    usageTracker = new UserUsageTracker(nanoClock);
     remoteBacklogs = new LinkBacklogs(nanoClock);
     this.telemetry = telemetry;
     this.limits = limits;
     staleModel = new StaleCostModel(telemetry);
-    coordinator = new CoordinatorQueue(ledger, nanoClock, telemetry::isCpuSaturated);
+    coordinator = new CoordinatorQueue(usageTracker, nanoClock, telemetry::isCpuSaturated);
   }
 
   /** Returns the model by which plans are chosen and reviewed. */
@@ -82,7 +82,7 @@ public final class AdmissionController {
             telemetry.getCostModel(),
             telemetry,
             stallsByNode,
-            ledger,
+            usageTracker,
             remoteBacklogs,
             resource -> getController(resource).isOverloaded(),
             user,
@@ -120,7 +120,7 @@ public final class AdmissionController {
 
   private Reservation reserveQuery(
       String user, Plan plan, boolean isStored, double linkWaitSeconds) {
-    var reservation = new Reservation(telemetry, ledger, user, isStored, linkWaitSeconds);
+    var reservation = new Reservation(telemetry, usageTracker, user, isStored, linkWaitSeconds);
     reservation.updatePlan(plan);
     return reservation;
   }
@@ -128,7 +128,7 @@ public final class AdmissionController {
   /** Returns whether several large queries compete for this node's saturated cores. */
   public boolean isSaturatedByLargeQueries() {
     return telemetry.isCpuSaturated()
-        && ledger.getMedianAgeSeconds(WaitPredictor.MIN_SAMPLE_COUNT) > 0;
+        && usageTracker.getMedianAgeSeconds(WaitPredictor.MIN_SAMPLE_COUNT) > 0;
   }
 
   /** Plans a statement that {@link #admitAnalysis} has admitted. A refusal now would come late. */
@@ -148,7 +148,7 @@ public final class AdmissionController {
   }
 
   LinkBacklogs.Report createLinkReport() {
-    return ledger.createLinkReport();
+    return usageTracker.createLinkReport();
   }
 
   void applyLinkReport(String node, LinkBacklogs.Report report) {

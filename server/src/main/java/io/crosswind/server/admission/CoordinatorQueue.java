@@ -50,7 +50,7 @@ final class CoordinatorQueue {
 
   private static final double RATE_GAIN = 1.0 / 32;
 
-  private final UserLedger ledger;
+  private final UserUsageTracker usageTracker;
   private final BooleanSupplier isCpuSaturated;
   private final DelayController controller;
   private final Multiset<String> preparingUsers = ConcurrentHashMultiset.create();
@@ -64,8 +64,9 @@ final class CoordinatorQueue {
   /** The recent scheduling delay over its target; 0 unless an overload is being sampled. */
   private volatile double meanDelayRatio;
 
-  CoordinatorQueue(UserLedger ledger, LongSupplier nanoClock, BooleanSupplier isCpuSaturated) {
-    this.ledger = ledger;
+  CoordinatorQueue(
+      UserUsageTracker usageTracker, LongSupplier nanoClock, BooleanSupplier isCpuSaturated) {
+    this.usageTracker = usageTracker;
     this.nanoClock = nanoClock;
     this.isCpuSaturated = isCpuSaturated;
     controller = new DelayController(nanoClock);
@@ -86,11 +87,11 @@ final class CoordinatorQueue {
   }
 
   int countQueries() {
-    return ledger.getQueryCount() + preparingCount.get();
+    return usageTracker.getQueryCount() + preparingCount.get();
   }
 
   int countQueries(String user) {
-    return ledger.getQueryCount(user) + preparingUsers.count(user);
+    return usageTracker.getQueryCount(user) + preparingUsers.count(user);
   }
 
   /**
@@ -102,9 +103,9 @@ final class CoordinatorQueue {
     if (countQueries() >= MAX_QUERY_COUNT || countQueries(user) >= MAX_USER_QUERY_COUNT) {
       return false;
     }
-    int userCount = Math.max(ledger.getUserCount(), preparingUsers.elementSet().size()) + 1;
+    int userCount = Math.max(usageTracker.getUserCount(), preparingUsers.elementSet().size()) + 1;
     boolean isBusy = meanDelayRatio > MIN_BUSY_DELAY_RATIO || isCpuSaturated.getAsBoolean();
-    int queuedCount = preparingCount.get() + (isBusy ? ledger.getRunningQueryCount() : 0);
+    int queuedCount = preparingCount.get() + (isBusy ? usageTracker.getRunningQueryCount() : 0);
     int precedingCount = Math.min(queuedCount, (countQueries(user) + 1) * userCount);
     if (precedingCount < MIN_QUERY_COUNT
         || controller.tryAdmit(precedingCount * getQuerySeconds(), maxQueueSeconds)) {
@@ -143,7 +144,7 @@ final class CoordinatorQueue {
       controller.recordDelay(
           Math.min(MAX_SAMPLE_SECONDS, elapsedNanos / 1e9),
           delayRatio,
-          Math.max(MIN_QUERY_COUNT, preparingCount.get() + ledger.getRunningQueryCount())
+          Math.max(MIN_QUERY_COUNT, preparingCount.get() + usageTracker.getRunningQueryCount())
               * getQuerySeconds());
     }
     meanDelayRatio = 0;

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 /** The work that one admitted query has charged. Every method is a no-op after {@link #close}. */
 public final class Reservation implements AutoCloseable {
   private final Telemetry telemetry;
-  private final UserLedger ledger;
+  private final UserUsageTracker usageTracker;
   private final String user;
   private final boolean isStored;
   private final double linkWaitSeconds;
@@ -30,7 +30,7 @@ public final class Reservation implements AutoCloseable {
 
   Reservation(
       Telemetry telemetry,
-      UserLedger ledger,
+      UserUsageTracker usageTracker,
       String user,
       boolean isStored,
       double linkWaitSeconds) {
@@ -38,10 +38,10 @@ public final class Reservation implements AutoCloseable {
     this.isStored = isStored;
 
     this.telemetry = telemetry;
-    this.ledger = ledger;
+    this.usageTracker = usageTracker;
     this.user = user;
 
-    ledger.addQueries(user, 1);
+    usageTracker.addQueries(user, 1);
   }
 
   /** Returns the longest wait at a link that admission has predicted. */
@@ -74,7 +74,7 @@ public final class Reservation implements AutoCloseable {
     }
     planned.forEach((stageId, demands) -> {
       if (demandsByStage.putIfAbsent(stageId, demands) == null) {
-        demands.forEach(demand -> ledger.addDemand(user, demand));
+        demands.forEach(demand -> usageTracker.addDemand(user, demand));
       }
     });
     updateRunningState();
@@ -91,7 +91,7 @@ public final class Reservation implements AutoCloseable {
     if (!isClosed) {
       isClosed = true;
       List.copyOf(demandsByStage.keySet()).forEach(this::removeCharge);
-      ledger.addQueries(user, -1);
+      usageTracker.addQueries(user, -1);
     }
   }
 
@@ -100,7 +100,7 @@ public final class Reservation implements AutoCloseable {
         .ifPresent(Telemetry.StageReservation::release);
     demandsByStage
         .getOrDefault(stageId, List.of())
-        .forEach(demand -> ledger.removeDemand(user, demand));
+        .forEach(demand -> usageTracker.removeDemand(user, demand));
     demandsByStage.remove(stageId);
     updateRunningState();
   }
@@ -109,9 +109,9 @@ public final class Reservation implements AutoCloseable {
     if (isRunning == stageReservations.isEmpty()) {
       isRunning = !isRunning;
       if (isRunning) {
-        ledger.addRunningQuery(this, isTimed);
+        usageTracker.addRunningQuery(this, isTimed);
       } else {
-        ledger.removeRunningQuery(this);
+        usageTracker.removeRunningQuery(this);
       }
     }
   }

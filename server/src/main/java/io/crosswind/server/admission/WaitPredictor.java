@@ -26,7 +26,7 @@ record WaitPredictor(
     ClusterCostModel model,
     Telemetry telemetry,
     Function<String, SiteStalls> stallsByNode,
-    UserLedger ledger,
+    UserUsageTracker usageTracker,
     LinkBacklogs remoteBacklogs,
     Predicate<Resource> isOverloaded,
     String user,
@@ -67,7 +67,7 @@ record WaitPredictor(
   /** Returns whether the query is large, and yet so short that its age is nearly all waiting. */
   static boolean isWaitSample(Plan plan) {
     return isLarge(plan)
-        && plan.stages().stream().mapToDouble(stage -> stage.work().expected().idleSeconds()).sum()
+        && plan.stages().stream().mapToDouble(stage -> stage.work().expected().cpuSeconds()).sum()
             <= MAX_SAMPLE_IDLE_SECONDS;
   }
 
@@ -149,7 +149,9 @@ record WaitPredictor(
     var coordinator = new Site.Node(model.getCoordinatorNode(), 0);
     return new Wait(
         new Resource.SiteResource(coordinator),
-        isBusy(model.getLoad(coordinator)) ? 2 * ledger.getMedianAgeSeconds(MIN_SAMPLE_COUNT) : 0);
+        isBusy(model.getLoad(coordinator))
+            ? 2 * usageTracker.getMedianAgeSeconds(MIN_SAMPLE_COUNT)
+            : 0);
   }
 
   /**
@@ -159,7 +161,7 @@ record WaitPredictor(
   private Wait measureOverloadWait(Resource resource) {
     return new Wait(
         resource,
-        ledger.listAgeSeconds(resource, MAX_SAMPLE_IDLE_SECONDS).stream()
+        usageTracker.listAgeSeconds(resource, MAX_SAMPLE_IDLE_SECONDS).stream()
             .filter(seconds -> seconds <= MAX_SAMPLE_AGE_FACTOR * maxQueueSeconds)
             .findFirst()
             .orElse(0.0));
@@ -174,7 +176,7 @@ record WaitPredictor(
     LoadState load = model.getLoad(stage.site());
     // The chunks of a scan may use the reserved connections.
     boolean isLong =
-        stage.work().expected().idleSeconds() > SlotScheduler.MAX_SHORT_IDLE_SECONDS
+        stage.work().expected().cpuSeconds() > SlotScheduler.MAX_SHORT_IDLE_SECONDS
             && load.findScheduledScan(stage.work().expected()).isEmpty();
     double stallSeconds;
     if (stage.site() instanceof Site.Server server) {
@@ -211,7 +213,7 @@ record WaitPredictor(
     if (delaySeconds == 0) {
       return new Wait(resource, 0);
     }
-    UserLedger.Usage usage = ledger.getUsage(user, resource, 1);
+    UserUsageTracker.Usage usage = usageTracker.getUsage(user, resource, 1);
     double turnCount =
         (usage.ownBacklog().countStages() + 1)
             * (usage.otherUserCount() + 1)
@@ -255,7 +257,7 @@ record WaitPredictor(
         || !(site instanceof Site.Server server)) {
       return waitSeconds;
     }
-    UserLedger.Usage usage = ledger.getUsage(user, resource, 1);
+    UserUsageTracker.Usage usage = usageTracker.getUsage(user, resource, 1);
     double userCount = (usage.otherUserCount() + 1.0) * model.listNodes().size();
     List<Backlog.Group> competitors = new ArrayList<>();
     double meanSeconds = load.backlog().sumIdleSeconds() / load.backlog().countStages();
@@ -283,11 +285,14 @@ record WaitPredictor(
       var site = new Site.Node(name, 0);
       totalCount += model.getLoad(site).backlog().countStages();
       ownCount +=
-          ledger.getUsage(user, new Resource.SiteResource(site), 1).totalBacklog().countStages();
+          usageTracker
+              .getUsage(user, new Resource.SiteResource(site), 1)
+              .totalBacklog()
+              .countStages();
     }
     double factor = Math.clamp(totalCount / Math.max(1, ownCount), 1, model.listNodes().size());
     Backlog transfers =
-        ledger.getUsage(user, new Resource.TransferResource(node), 1).totalBacklog();
+        usageTracker.getUsage(user, new Resource.TransferResource(node), 1).totalBacklog();
     return load.withBacklog(load.backlog().addBacklog(transfers.scaleStageCounts(factor)));
   }
 
@@ -296,7 +301,7 @@ record WaitPredictor(
     LinkState link = Objects.requireNonNull(transfer.link());
     double secondsPerByte = 1 / link.bytesPerSecond();
     Backlog backlog =
-        ledger
+        usageTracker
             .getUsage(user, transfer.resource(), secondsPerByte)
             .totalBacklog()
             .addBacklog(remoteBacklogs.getBacklog(transfer.resource(), secondsPerByte));

@@ -27,7 +27,7 @@ final class Connector {
   static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 30_000;
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
 
-  private record DialKey(String node, int laneIndex) {}
+  private record DialKey(String node, int connectionIndex) {}
 
   private final Transport transport;
   private final EventLoopGroup eventLoop;
@@ -60,29 +60,31 @@ final class Connector {
   }
 
   /** Dials the control connection and, once that is established, the others. */
-  void dialMissingLanes(Link link) {
+  void dialMissingConnections(Link link) {
     NodeConfig peer = link.getPeer();
     if (transport.isSuspended()) {
       return;
     }
     if (transport.getLocalNode().compareTo(peer.id()) > 0) {
-      if (!link.hasLane(Lane.CONTROL)) {
+      if (!link.hasConnection(LinkConnection.CONTROL)) {
         // The peer does not dial while it is connected to another process with this node's ID.
         var _ = transport.probeAddress(link);
       }
       return;
     }
-    int laneCount = link.hasLane(Lane.CONTROL) ? Lane.COUNT : 1;
-    for (int index = 0; index < laneCount; index++) {
-      if (!link.hasLane(index)) {
+    int connectionCount = link.hasConnection(LinkConnection.CONTROL) ? LinkConnection.COUNT : 1;
+    for (int index = 0; index < connectionCount; index++) {
+      if (!link.hasConnection(index)) {
         var _ = startDial(peer, index);
       }
     }
   }
 
-  /** Completes when the connection closes. Shares an open connection for {@code laneIndex}. */
-  CompletableFuture<Boolean> startDial(NodeConfig peer, int laneIndex) {
-    DialKey key = new DialKey(peer.id(), laneIndex);
+  /**
+   * Completes when the connection closes. Shares an open connection for {@code connectionIndex}.
+   */
+  CompletableFuture<Boolean> startDial(NodeConfig peer, int connectionIndex) {
+    DialKey key = new DialKey(peer.id(), connectionIndex);
     var closeFuture = new CompletableFuture<Boolean>();
     CompletableFuture<Boolean> existing = openDials.putIfAbsent(key, closeFuture);
     if (existing != null) {
@@ -94,11 +96,11 @@ final class Connector {
           closeFuture.complete(true);
         };
     // Name resolution blocks, so it must not run on the event loop.
-    Thread.startVirtualThread(() -> dialLane(peer, laneIndex, onClose));
+    Thread.startVirtualThread(() -> dialConnection(peer, connectionIndex, onClose));
     return closeFuture;
   }
 
-  private void dialLane(NodeConfig peer, int laneIndex, Runnable onClose) {
+  private void dialConnection(NodeConfig peer, int connectionIndex, Runnable onClose) {
     InetSocketAddress address = new InetSocketAddress(peer.host(), peer.clusterPort());
     if (address.isUnresolved() || eventLoop.isShuttingDown()) {
       onClose.run();
@@ -108,7 +110,7 @@ final class Connector {
         .group(eventLoop)
         .channel(EpollSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-        .handler(createInitializer(clientTls, peer.id(), laneIndex))
+        .handler(createInitializer(clientTls, peer.id(), connectionIndex))
         .connect(address)
         .channel()
         .closeFuture()
@@ -116,7 +118,7 @@ final class Connector {
   }
 
   private ChannelInitializer<Channel> createInitializer(
-      @Nullable SslContext tls, @Nullable String dialedNode, int laneIndex) {
+      @Nullable SslContext tls, @Nullable String dialedNode, int connectionIndex) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -129,7 +131,7 @@ final class Connector {
         if (tls != null) {
           channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        channel.pipeline().addLast(new LaneHandler(transport, dialedNode, laneIndex));
+        channel.pipeline().addLast(new ConnectionHandler(transport, dialedNode, connectionIndex));
       }
     };
   }

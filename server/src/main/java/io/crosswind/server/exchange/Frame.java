@@ -12,7 +12,11 @@ sealed interface Frame {
    * @param address the sender's host and cluster port according to its own configuration
    */
   record Hello(
-      int protocolVersion, String node, long incarnation, int laneIndex, @Nullable String address)
+      int protocolVersion,
+      String node,
+      long incarnation,
+      int connectionIndex,
+      @Nullable String address)
       implements Frame {}
 
   /**

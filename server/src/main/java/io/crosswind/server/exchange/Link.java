@@ -36,7 +36,7 @@ final class Link {
    */
   private static final int MAX_ALWAYS_COPIED_BYTE_COUNT = 2_800;
 
-  private static final int BULK_LANE_COUNT = Lane.COUNT - Lane.FIRST_BULK;
+  private static final int BULK_LANE_COUNT = LinkConnection.COUNT - LinkConnection.FIRST_BULK;
 
   /** Near what Linux's default send buffer lets one connection deliver in a round trip. */
   private static final double BYTES_PER_RTT_PER_BBR_LANE = 2.5e6;
@@ -57,7 +57,7 @@ final class Link {
 
   private final Transport transport;
   private final NodeConfig peer;
-  private final @Nullable Lane[] lanes = new Lane[Lane.COUNT];
+  private final @Nullable LinkConnection[] connections = new LinkConnection[LinkConnection.COUNT];
   private final BulkQueue bulkQueue = new BulkQueue();
   private final LinkMeter meter;
   private Reassembler reassembler = new Reassembler();
@@ -116,8 +116,8 @@ final class Link {
     return hasPeerClosed;
   }
 
-  boolean hasLane(int index) {
-    return lanes[index] != null;
+  boolean hasConnection(int index) {
+    return connections[index] != null;
   }
 
   /**
@@ -125,7 +125,7 @@ final class Link {
    * receives nothing goes on sending until each of its connections has filled its window.
    */
   boolean isHeard() {
-    return hasLane(Lane.CONTROL)
+    return hasConnection(LinkConnection.CONTROL)
         && silentTickCount < HEARTBEAT_TIMEOUT_TICK_COUNT
         && unansweredTickCount <= HEARTBEAT_TIMEOUT_TICK_COUNT;
   }
@@ -163,7 +163,7 @@ final class Link {
   void confirmIncarnation(long incarnation) {
     confirmedIncarnation = incarnation;
     if (isConnectedToAnotherProcess(incarnation)) {
-      closeLanes();
+      closeConnections();
       transport.handleDisconnected();
     }
   }
@@ -174,26 +174,26 @@ final class Link {
   }
 
   boolean isConnectedToAnotherProcess(long incarnation) {
-    return hasLane(Lane.CONTROL) && incarnation != peerIncarnation;
+    return hasConnection(LinkConnection.CONTROL) && incarnation != peerIncarnation;
   }
 
-  void addLane(int index, Lane lane, long incarnation) {
+  void addConnection(int index, LinkConnection connection, long incarnation) {
     if (incarnation != peerIncarnation) {
-      closeLanes();
+      closeConnections();
       peerIncarnation = incarnation;
       reassembler = new Reassembler();
     }
-    Lane previous = lanes[index];
-    lanes[index] = lane;
+    LinkConnection previous = connections[index];
+    connections[index] = connection;
     if (previous != null) {
       previous.close();
       meter.clearPendingAcks(index);
     }
-    if (index == Lane.CONTROL) {
+    if (index == LinkConnection.CONTROL) {
       LOGGER.info(
           "connected to node {} ({})",
           peer.id(),
-          lane.usesBbr() ? "BBR" : "striped, because BBR is not allowed");
+          connection.usesBbr() ? "BBR" : "striped, because BBR is not allowed");
       silentTickCount = 0;
       unansweredTickCount = 0;
       hasPeerClosed = false;
@@ -204,31 +204,31 @@ final class Link {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  void removeLane(int index, Lane lane) {
-    if (lanes[index] != lane) {
+  void removeConnection(int index, LinkConnection connection) {
+    if (connections[index] != connection) {
       return;
     }
-    lanes[index] = null;
+    connections[index] = null;
     meter.clearPendingAcks(index);
-    if (index == Lane.CONTROL) {
+    if (index == LinkConnection.CONTROL) {
       LOGGER.info("disconnected from node {}", peer.id());
       hasPeerClosed = true;
-      closeLanes();
+      closeConnections();
       transport.handleDisconnected();
     }
   }
 
-  void closeLanes() {
-    List<Lane> openLanes = Stream.of(lanes).filter(Objects::nonNull).toList();
-    Arrays.fill(lanes, null);
+  void closeConnections() {
+    List<LinkConnection> openConnections = Stream.of(connections).filter(Objects::nonNull).toList();
+    Arrays.fill(connections, null);
     isRecentlyHeard = false;
-    openLanes.forEach(Lane::close);
+    openConnections.forEach(LinkConnection::close);
     bulkQueue.clear();
-    meter.clearPendingAcks(Lane.CONTROL);
+    meter.clearPendingAcks(LinkConnection.CONTROL);
   }
 
   void restartRateSearch() {
-    Stream.of(lanes).filter(Objects::nonNull).forEach(Lane::restartRateSearch);
+    Stream.of(connections).filter(Objects::nonNull).forEach(LinkConnection::restartRateSearch);
   }
 
   void handleTicks(int tickCount) {
@@ -240,30 +240,30 @@ final class Link {
           remainingCongestionTickCount > 0
               ? CONGESTED_UNACKNOWLEDGED_TIMEOUT_MILLIS
               : Connector.UNACKNOWLEDGED_TIMEOUT_MILLIS;
-      Stream.of(lanes)
+      Stream.of(connections)
           .filter(Objects::nonNull)
-          .forEach(lane -> lane.setUnacknowledgedTimeout(timeoutMillis));
+          .forEach(connection -> connection.setUnacknowledgedTimeout(timeoutMillis));
     }
     // A new connection is faster than TCP's exponential backoff after a partition.
-    if (silentTickCount >= RECONNECT_TICK_COUNT && hasLane(Lane.CONTROL)) {
+    if (silentTickCount >= RECONNECT_TICK_COUNT && hasConnection(LinkConnection.CONTROL)) {
       LOGGER.warn("reconnecting to node {}, which has been silent", peer.id());
-      closeLanes();
+      closeConnections();
     }
     if (silentTickCount - tickCount + 1 >= BYPASS_TICK_COUNT) {
       isRecentlyHeard = false;
     }
     long nowNanos = System.nanoTime();
     reassembler.removeExpired(nowNanos);
-    counters = meter.pollCounters(lanes, countBulkLanes(), nowNanos - lastReceiveNanos);
+    counters = meter.pollCounters(connections, countBulkConnections(), nowNanos - lastReceiveNanos);
     if (isResponsive() && !recentRttNanos.isEmpty() && isLong()) {
-      Stream.of(lanes)
-          .limit(Lane.BULK_COPY + 1)
+      Stream.of(connections)
+          .limit(LinkConnection.BULK_COPY + 1)
           .filter(Objects::nonNull)
-          .forEach(lane -> lane.continueWarmup(minRttMillis));
-      Stream.of(lanes)
-          .limit(Lane.FIRST_BULK)
+          .forEach(connection -> connection.continueWarmup(minRttMillis));
+      Stream.of(connections)
+          .limit(LinkConnection.FIRST_BULK)
           .filter(Objects::nonNull)
-          .forEach(Lane::postponeRttProbe);
+          .forEach(LinkConnection::postponeRttProbe);
     }
   }
 
@@ -273,7 +273,7 @@ final class Link {
     long echoMicros = isEchoDue ? lastHeartbeat.sendMicros() + nowMicros - lastHeartbeatMicros : 0;
     lastEchoedMicros = lastHeartbeat.sendMicros();
     writeFrame(
-        Lane.CONTROL,
+        LinkConnection.CONTROL,
         new Frame.Heartbeat(
             nowMicros, echoMicros, unheardNodes, meter.isLossy(), silentNodes, intervalMillis));
   }
@@ -284,7 +284,7 @@ final class Link {
     if (priority.isQueryTraffic()) {
       transport.recordActivity();
     }
-    Lane control = lanes[Lane.CONTROL];
+    LinkConnection control = connections[LinkConnection.CONTROL];
     if (priority.isBulk()) {
       sendBulk(bytes, priority, transmission);
       return;
@@ -297,7 +297,7 @@ final class Link {
       boolean shouldCopy =
           (priority == Exchange.Priority.URGENT && isLong())
               || (priority == Exchange.Priority.CONTROL && isLongAndLossy());
-      sendWhole(Lane.CONTROL, Lane.CONTROL_COPY, shouldCopy, 0, bytes);
+      sendWhole(LinkConnection.CONTROL, LinkConnection.CONTROL_COPY, shouldCopy, 0, bytes);
     } else if (control != null && control.isWritable()) {
       control.queueFrame(new Frame.Whole(0, 0, bytes));
       if (priority == Exchange.Priority.BACKGROUND) {
@@ -312,11 +312,11 @@ final class Link {
     if (!isProbe) {
       transport.getObserver().recordDataSend(peer.id());
     }
-    Lane smallLane = lanes[Lane.SMALL];
+    LinkConnection smallConnection = connections[LinkConnection.SMALL];
     boolean isSmall =
         bytes.length <= BulkQueue.FRAGMENT_BYTE_COUNT
-            && smallLane != null
-            && smallLane.isWritable();
+            && smallConnection != null
+            && smallConnection.isWritable();
     if (isSmall || (isUrgent && canCopyInBulk(bytes.length))) {
       if (!transmission.tryStart()) {
         return;
@@ -331,9 +331,9 @@ final class Link {
         boolean shouldCopy =
             isUrgent
                 && (bytes.length <= MAX_ALWAYS_COPIED_BYTE_COUNT ? isLong() : isLongAndLossy());
-        sendWhole(Lane.SMALL, Lane.SMALL_COPY, shouldCopy, ackId, bytes);
+        sendWhole(LinkConnection.SMALL, LinkConnection.SMALL_COPY, shouldCopy, ackId, bytes);
       } else {
-        sendWhole(Lane.FIRST_BULK, Lane.BULK_COPY, true, ackId, bytes);
+        sendWhole(LinkConnection.FIRST_BULK, LinkConnection.BULK_COPY, true, ackId, bytes);
       }
     } else if (bulkQueue.isFull()) {
       transmission.markLost();
@@ -346,12 +346,12 @@ final class Link {
 
   /** A copy must not compete with other data. Without BBR, striping is faster than a copy. */
   private boolean canCopyInBulk(int byteCount) {
-    Lane lane = lanes[Lane.FIRST_BULK];
+    LinkConnection connection = connections[LinkConnection.FIRST_BULK];
     return isLongAndLossy()
         && meter.getUnackedByteCount() + byteCount <= MAX_COPIED_BYTE_COUNT
-        && lane != null
-        && lane.usesBbr()
-        && lane.isWritable();
+        && connection != null
+        && connection.usesBbr()
+        && connection.isWritable();
   }
 
   private boolean isLong() {
@@ -364,20 +364,20 @@ final class Link {
 
   /** Moves fragments to the bulk connections, in turn, until their send queues are full. */
   void sendQueuedBulk() {
-    int blockedLaneCount = 0;
-    while (blockedLaneCount < countBulkLanes()) {
-      nextStripeIndex = (nextStripeIndex + 1) % countBulkLanes();
-      Lane lane = lanes[Lane.FIRST_BULK + nextStripeIndex];
-      if (lane != null && lane.isWritable()) {
+    int blockedConnectionCount = 0;
+    while (blockedConnectionCount < countBulkConnections()) {
+      nextStripeIndex = (nextStripeIndex + 1) % countBulkConnections();
+      LinkConnection connection = connections[LinkConnection.FIRST_BULK + nextStripeIndex];
+      if (connection != null && connection.isWritable()) {
         Frame.Fragment fragment = bulkQueue.pollFragment();
         if (fragment == null) {
           return;
         }
-        meter.recordLane(fragment.ackId(), Lane.FIRST_BULK + nextStripeIndex);
-        lane.writeFrame(fragment);
-        blockedLaneCount = 0;
+        meter.recordConnection(fragment.ackId(), LinkConnection.FIRST_BULK + nextStripeIndex);
+        connection.writeFrame(fragment);
+        blockedConnectionCount = 0;
       } else {
-        blockedLaneCount++;
+        blockedConnectionCount++;
       }
     }
   }
@@ -386,14 +386,14 @@ final class Link {
    * On a slow link a transfer can hold up the control connection for many seconds. Its bytes then
    * stand for the peer's heartbeats, and their acknowledgements for this node's.
    */
-  void receivePartialFrame(int laneIndex) {
+  void receivePartialFrame(int connectionIndex) {
     long nowMicros = transport.readClockMicros();
     long intervalMicros =
         TimeUnit.MILLISECONDS.toMicros(lastHeartbeat.intervalMillis() + SILENCE_MARGIN_MILLIS);
     if (nowMicros - Math.max(lastRoundTripMicros, lastProgressMicros) > intervalMicros) {
       lastProgressMicros = nowMicros;
       recordTransferProgress();
-      writeFrame(laneIndex, Frame.Ack.PROGRESS);
+      writeFrame(connectionIndex, Frame.Ack.PROGRESS);
     }
   }
 
@@ -410,7 +410,7 @@ final class Link {
       return;
     }
     silentTickCount = 0;
-    isRecentlyHeard = hasLane(Lane.CONTROL);
+    isRecentlyHeard = hasConnection(LinkConnection.CONTROL);
     lastReceiveNanos = System.nanoTime();
     switch (frame) {
       case Frame.Hello _ -> throw new IllegalStateException("received a second greeting");
@@ -454,7 +454,7 @@ final class Link {
 
   private void receiveEnvelope(long ackId, byte[] bytes) {
     if (ackId != 0) {
-      writeFrame(Lane.CONTROL, new Frame.Ack(ackId));
+      writeFrame(LinkConnection.CONTROL, new Frame.Ack(ackId));
     }
     Envelope envelope = RecordCodec.decodeValue(Envelope.class, bytes);
     if (envelope.payload().priority().isQueryTraffic()) {
@@ -468,27 +468,27 @@ final class Link {
    * link a small message is sent on two connections. See journal/exchange-transport.md.
    */
   private void sendWhole(
-      int laneIndex, int copyLaneIndex, boolean shouldCopy, long ackId, byte[] bytes) {
+      int connectionIndex, int copyConnectionIndex, boolean shouldCopy, long ackId, byte[] bytes) {
     Frame frame = new Frame.Whole(shouldCopy ? ++lastCopyId : 0, ackId, bytes);
-    meter.recordLane(ackId, laneIndex);
-    writeFrame(laneIndex, frame);
+    meter.recordConnection(ackId, connectionIndex);
+    writeFrame(connectionIndex, frame);
     if (shouldCopy) {
-      writeFrame(copyLaneIndex, frame);
+      writeFrame(copyConnectionIndex, frame);
     }
   }
 
-  private void writeFrame(int laneIndex, Frame frame) {
-    Lane lane = lanes[laneIndex];
-    if (lane != null && lane.isWritable()) {
-      lane.writeFrame(frame);
+  private void writeFrame(int connectionIndex, Frame frame) {
+    LinkConnection connection = connections[connectionIndex];
+    if (connection != null && connection.isWritable()) {
+      connection.writeFrame(frame);
     }
   }
 
   /**
    * One warm BBR connection fills a lossy link. A loss-based connection does not, so all are used.
    */
-  private int countBulkLanes() {
-    Lane first = lanes[Lane.FIRST_BULK];
+  private int countBulkConnections() {
+    LinkConnection first = connections[LinkConnection.FIRST_BULK];
     return first != null && first.usesBbr()
         ? (int)
             Math.min(

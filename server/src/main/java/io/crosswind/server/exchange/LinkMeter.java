@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 final class LinkMeter {
   private static final long LOSS_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(120);
 
-  /** {@code laneIndexes} has each lane that was given a part of the envelope. */
+  /** {@code connectionIndexes} has each connection that was given a part of the envelope. */
   private record PendingAck(
-      long byteCount, long sendNanos, Transmission transmission, BitSet laneIndexes) {}
+      long byteCount, long sendNanos, Transmission transmission, BitSet connectionIndexes) {}
 
   private final String node;
   private final Map<Long, PendingAck> pendingAcks = new LinkedHashMap<>();
@@ -39,15 +39,16 @@ final class LinkMeter {
       progressNanos = nowNanos;
     }
     pendingAcks.put(
-        ++lastAckId, new PendingAck(byteCount, nowNanos, transmission, new BitSet(Lane.COUNT)));
+        ++lastAckId,
+        new PendingAck(byteCount, nowNanos, transmission, new BitSet(LinkConnection.COUNT)));
     unackedByteCount += byteCount;
     return lastAckId;
   }
 
-  void recordLane(long ackId, int laneIndex) {
+  void recordConnection(long ackId, int connectionIndex) {
     PendingAck pending = pendingAcks.get(ackId);
     if (pending != null) {
-      pending.laneIndexes().set(laneIndex);
+      pending.connectionIndexes().set(connectionIndex);
     }
   }
 
@@ -63,13 +64,14 @@ final class LinkMeter {
   }
 
   /**
-   * Marks the envelopes of the closed lane {@code laneIndex} as lost. The control lane carries the
-   * acknowledgements of all envelopes.
+   * Marks the envelopes of the closed connection {@code connectionIndex} as lost. The control
+   * connection carries the acknowledgements of all envelopes.
    */
-  void clearPendingAcks(int laneIndex) {
+  void clearPendingAcks(int connectionIndex) {
     for (PendingAck pending : pendingAcks.values()) {
       if (pending.transmission().getState() == Transmission.State.SENDING
-          && (laneIndex == Lane.CONTROL || pending.laneIndexes().get(laneIndex))) {
+          && (connectionIndex == LinkConnection.CONTROL
+              || pending.connectionIndexes().get(connectionIndex))) {
         pending.transmission().markLost();
       }
     }
@@ -102,27 +104,28 @@ final class LinkMeter {
     return bulkBytesPerSecond;
   }
 
-  LinkCounters pollCounters(@Nullable Lane[] lanes, int bulkLaneCount, long silentNanos) {
+  LinkCounters pollCounters(
+      @Nullable LinkConnection[] connections, int bulkConnectionCount, long silentNanos) {
     removeLostAcks();
     long congestionWindowByteCount = 0;
     long pacingBytesPerSecond = 0;
     long ackedByteCount = 0;
-    for (int index = 0; index < lanes.length; index++) {
-      Lane lane = lanes[index];
+    for (int index = 0; index < connections.length; index++) {
+      LinkConnection connection = connections[index];
       TcpSocket.Statistics increase =
-          lane == null ? TcpSocket.Statistics.ZERO : lane.pollStatistics();
+          connection == null ? TcpSocket.Statistics.ZERO : connection.pollStatistics();
       segmentCount += increase.dataSegmentCount();
       retransmittedSegmentCount += increase.retransmittedSegmentCount();
-      if (Lane.isControl(index)) {
+      if (LinkConnection.isControl(index)) {
         controlByteCount += increase.wireByteCount();
       } else {
         bulkByteCount += increase.wireByteCount();
         ackedByteCount += increase.ackedByteCount();
       }
-      if (index < Lane.FIRST_BULK) {
+      if (index < LinkConnection.FIRST_BULK) {
         lastLossNanos =
             increase.retransmittedSegmentCount() > 0 ? System.nanoTime() : lastLossNanos;
-      } else if (index < Lane.FIRST_BULK + bulkLaneCount) {
+      } else if (index < LinkConnection.FIRST_BULK + bulkConnectionCount) {
         congestionWindowByteCount += increase.congestionWindowByteCount();
         pacingBytesPerSecond += increase.pacingBytesPerSecond();
       }
@@ -133,7 +136,7 @@ final class LinkMeter {
     if (ackedByteCount > 0) {
       bulkAckNanos = nowNanos;
     }
-    Lane control = lanes[Lane.CONTROL];
+    LinkConnection control = connections[LinkConnection.CONTROL];
     return new LinkCounters(
         control != null,
         control != null && control.usesBbr(),

@@ -89,7 +89,7 @@ final class Transport implements AutoCloseable {
       for (Link link : List.copyOf(links.values())) {
         if (nodes.stream().noneMatch(node -> hasSameAddress(node, link.getPeer()))) {
           links.remove(link.getPeer().id());
-          link.closeLanes();
+          link.closeConnections();
         }
       }
       nodes.stream()
@@ -112,7 +112,7 @@ final class Transport implements AutoCloseable {
 
   /** Completes once the probe has ended, with or without an answer. */
   CompletableFuture<Boolean> probeAddress(Link link) {
-    return connector.startDial(link.getPeer(), LaneHandler.PROBE_LANE_INDEX);
+    return connector.startDial(link.getPeer(), ConnectionHandler.PROBE_LANE_INDEX);
   }
 
   long getIncarnation() {
@@ -152,7 +152,7 @@ final class Transport implements AutoCloseable {
     isSuspended = shouldSuspend;
     if (shouldSuspend) {
       runOnEventLoop(() -> {
-        links.values().forEach(Link::closeLanes);
+        links.values().forEach(Link::closeConnections);
         updateReachability();
       });
     }
@@ -186,7 +186,7 @@ final class Transport implements AutoCloseable {
 
   private void sendDirect(String node, Envelope envelope, Transmission transmission) {
     Link link = links.get(node);
-    if (link != null && link.hasLane(Lane.CONTROL)) {
+    if (link != null && link.hasConnection(LinkConnection.CONTROL)) {
       link.sendEnvelope(envelope, transmission);
     } else {
       transmission.markLost();
@@ -216,7 +216,7 @@ final class Transport implements AutoCloseable {
       return;
     }
     String relayNode = resolveRelay(node, preferredRelay);
-    if (relayNode != null || direct.hasLane(Lane.CONTROL)) {
+    if (relayNode != null || direct.hasConnection(LinkConnection.CONTROL)) {
       sendThrough(node, relayNode, envelope, transmission);
     } else if (retryCount < MAX_ROUTE_RETRY_COUNT) {
       var _ =
@@ -240,7 +240,7 @@ final class Transport implements AutoCloseable {
   }
 
   void handleConnected(Link link) {
-    connector.dialMissingLanes(link);
+    connector.dialMissingConnections(link);
     sendHeartbeats();
   }
 
@@ -293,7 +293,7 @@ final class Transport implements AutoCloseable {
         Timeouts.alignDelay(Duration.ofMillis(ticksPerHeartbeat * TICK_MILLIS)).toMillis());
     for (Link link : links.values()) {
       link.handleTicks(elapsedTickCount);
-      connector.dialMissingLanes(link);
+      connector.dialMissingConnections(link);
     }
     sendHeartbeats();
     // A peer's heartbeat can be overdue before the next tick only if it has been silent for a

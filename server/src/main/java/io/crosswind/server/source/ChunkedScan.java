@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Runs a chunked stage: one statement for each range that the server's schedule issues. */
-final class ChunkedScan implements Turn {
+final class ChunkedScan implements ExecutionGrant {
   private static final String FIRST_ADDRESS = "(0,0)";
 
   /** Greater than the address of every row. */
@@ -146,7 +146,7 @@ final class ChunkedScan implements Turn {
           completion.complete(true);
         });
     if (server.hasSerialSnapshots()) {
-      // A second chunk would wait for this one, in a turn that another scan can use.
+      // A second chunk would wait for this one, under a grant that another scan can use.
       statements.getToken().await(completion);
     }
   }
@@ -163,7 +163,7 @@ final class ChunkedScan implements Turn {
                 heap,
                 addresses.get(index - 1),
                 addresses.get(index),
-                statement.expectedIdleSeconds()),
+                statement.expectedCpuSeconds()),
             timing -> recordChunk(timing, 0, listener));
       }
     }

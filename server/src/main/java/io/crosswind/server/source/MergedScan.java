@@ -61,16 +61,16 @@ final class MergedScan implements StatementListener {
     batchesByMember = Stream.<List<Batch>>generate(ArrayList::new).limit(members.size()).toList();
   }
 
-  /** Runs the scan in the first member's {@code turn}, and completes every member's result. */
-  void executeMembers(Turn turn) {
+  /** Runs the scan in the first member's {@code grant}, and completes every member's result. */
+  void executeMembers(ExecutionGrant grant) {
     List<CancellationToken.Registration> registrations =
         members.stream()
-            .map(member -> member.cancellation.onCancel(() -> handleCancellation(turn)))
+            .map(member -> member.cancellation.onCancel(() -> handleCancellation(grant)))
             .toList();
     try {
       members.forEach(member -> member.listener.markMerged(members.size()));
       SourceTiming timing =
-          turn.executeStatement(
+          grant.executeStatement(
               this::createStatement, members.size(), this, this::addBatch, cancellation);
       Metrics.counter("crosswind.source.merged.statements", "server", server.getConfig().name())
           .increment(members.size());
@@ -106,7 +106,7 @@ final class MergedScan implements StatementListener {
   }
 
   /** A chunked scan is rarely restarted, because its next chunk omits the cancelled member. */
-  private void handleCancellation(Turn turn) {
+  private void handleCancellation(ExecutionGrant grant) {
     long cancelNanos = System.nanoTime();
     if (members.stream().allMatch(member -> member.cancellation.isCancelled())) {
       cancellation.cancel(MEMBER_CANCELLED);
@@ -114,7 +114,7 @@ final class MergedScan implements StatementListener {
     }
     CompletableFuture.delayedExecutor(CANCELLATION_DELAY.toMillis(), TimeUnit.MILLISECONDS)
         .execute(() -> {
-          if (turn.hasStatementOlderThan(cancelNanos)) {
+          if (grant.hasStatementOlderThan(cancelNanos)) {
             cancellation.cancel(MEMBER_CANCELLED);
           }
         });

@@ -145,7 +145,7 @@ final class ScanMerger {
       CancellationToken cancellation) {
     KeyedScan scan = statement.keyedScan();
     if (scan == null
-        || statement.expectedIdleSeconds() < MIN_IDLE_SECONDS
+        || statement.expectedCpuSeconds() < MIN_IDLE_SECONDS
         || statement.expectedByteCount() > MAX_BYTE_COUNT
         || statement.countInputBytes() + statement.sql().length() > MAX_BYTE_COUNT) {
       return Optional.empty();

@@ -73,7 +73,7 @@ final class ServerDisk {
 
   /** Returns the time of {@code statement} on the idle server, with its wait for the device. */
   double predictIdleSeconds(SourceStatement statement) {
-    return statement.expectedIdleSeconds()
+    return statement.expectedCpuSeconds()
         + schedule.getDisk().predictWaitSeconds(toWork(statement));
   }
 
@@ -85,7 +85,7 @@ final class ServerDisk {
   }
 
   private static WorkEstimate.Work toWork(SourceStatement statement) {
-    return new WorkEstimate.Work(0, 0, statement.expectedIdleSeconds(), statement.pageReads());
+    return new WorkEstimate.Work(0, 0, statement.expectedCpuSeconds(), statement.pageReads());
   }
 
   /** Gives a statement priority over scans, for twice its time if none of its pages is cached. */
@@ -103,7 +103,7 @@ final class ServerDisk {
     return schedule.registerStatement(
         missSeconds == 0
             ? 0
-            : MIN_PRIORITY_SECONDS + 2 * (missSeconds + statement.expectedIdleSeconds()));
+            : MIN_PRIORITY_SECONDS + 2 * (missSeconds + statement.expectedCpuSeconds()));
   }
 
   synchronized ScanSchedule.Scan addScan(SourceStatement statement, Operation.Chunking chunking) {
@@ -112,7 +112,7 @@ final class ServerDisk {
             .map(each -> new ScanLayout.Heap(each.table().name(), each.pageCount()))
             .toList();
     ScanSchedule.Scan scan =
-        schedule.addScan(chunking, partitions, statement.user(), statement.expectedIdleSeconds());
+        schedule.addScan(chunking, partitions, statement.user(), statement.expectedCpuSeconds());
     for (; readerCount < ScanSchedule.MAX_READ_COUNT; readerCount++) {
       Thread.startVirtualThread(this::readWhileScanning);
     }

@@ -243,15 +243,15 @@ public final class SnapshotLease implements AutoCloseable {
   private Optional<SourceTiming> executeMember(
       OwnedServer server, ScanMerger.Member member, Consumer<Batch> output) {
     try (member) {
-      try (Turn turn = awaitTurn(server, member.statement, member.queueToken)) {
+      try (ExecutionGrant grant = awaitGrant(server, member.statement, member.queueToken)) {
         List<ScanMerger.Member> members = claimMembers(server, member);
         if (!member.leaveQueue()) {
           return Optional.of(
-              turn.executeStatement(
+              grant.executeStatement(
                   () -> member.statement, 1, member.listener, output, member.cancellation));
         }
         if (!members.isEmpty()) {
-          new MergedScan(server, members).executeMembers(turn);
+          new MergedScan(server, members).executeMembers(grant);
         }
       } catch (QueryException failure) {
         if (!member.leaveQueue()) {
@@ -312,12 +312,12 @@ public final class SnapshotLease implements AutoCloseable {
       StatementListener listener,
       Consumer<Batch> output,
       CancellationToken cancellation) {
-    try (Turn turn = awaitTurn(server, statement, cancellation)) {
-      return turn.executeStatement(() -> statement, 1, listener, output, cancellation);
+    try (ExecutionGrant grant = awaitGrant(server, statement, cancellation)) {
+      return grant.executeStatement(() -> statement, 1, listener, output, cancellation);
     }
   }
 
-  private Turn awaitTurn(
+  private ExecutionGrant awaitGrant(
       OwnedServer server, SourceStatement statement, CancellationToken cancellation) {
     Operation.Chunking chunking = statement.chunking();
     if (chunking != null) {
@@ -331,7 +331,7 @@ public final class SnapshotLease implements AutoCloseable {
         onClose = serialTurns.acquirePermit(statement.user(), cancellation)::close;
         reserveSnapshot(current, cancellation);
       }
-      return new SlotTurn(
+      return new SlotGrant(
           server,
           awaitSlot(server, statement, cancellation),
           session -> getSnapshot(server, session),

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param tables every table and view that {@code sql} names
  * @param inputs each column of each input, in order, is one array parameter
  * @param splittableInput see {@link io.crosswind.planner.plan.Operation.SourceSql}
- * @param expectedIdleSeconds the expected CPU time
+ * @param expectedCpuSeconds the expected CPU time
  * @param chunking null unless the statement runs once for each range of a table
  * @param range the two last parameters of one chunk; otherwise empty
  * @param columnTypes the types of the columns to read in binary; empty to read text
@@ -43,7 +43,7 @@ public record SourceStatement(
     SessionSettings settings,
     String user,
     String queryId,
-    double expectedIdleSeconds,
+    double expectedCpuSeconds,
     double expectedByteCount,
     long timeoutMillis,
     List<PageReads> pageReads,
@@ -62,7 +62,7 @@ public record SourceStatement(
       SessionSettings settings,
       String user,
       String queryId,
-      double expectedIdleSeconds,
+      double expectedCpuSeconds,
       double expectedByteCount,
       long timeoutMillis) {
     this(
@@ -73,7 +73,7 @@ public record SourceStatement(
         settings,
         user,
         queryId,
-        expectedIdleSeconds,
+        expectedCpuSeconds,
         expectedByteCount,
         timeoutMillis,
         List.of(),
@@ -152,7 +152,7 @@ public record SourceStatement(
       copy.sql = lookupSql;
       copy.tables = lookupTables;
       copy.inputs = lookupInputs;
-      copy.expectedIdleSeconds = 0;
+      copy.expectedCpuSeconds = 0;
       copy.pageReads = List.of();
       copy.chunking = null;
       copy.columnTypes = List.of();
@@ -163,7 +163,7 @@ public record SourceStatement(
   SourceStatement createPart(List<Input> partInputs, int partCount) {
     return copyWith(copy -> {
       copy.inputs = partInputs;
-      copy.expectedIdleSeconds /= partCount;
+      copy.expectedCpuSeconds /= partCount;
       copy.expectedByteCount /= partCount;
       copy.pageReads = pageReads.stream().map(reads -> reads.scalePages(1.0 / partCount)).toList();
     });
@@ -209,7 +209,7 @@ public record SourceStatement(
                 .distinct()
                 .toList();
       }
-      copy.expectedIdleSeconds = chunkSeconds;
+      copy.expectedCpuSeconds = chunkSeconds;
       copy.expectedByteCount = 0;
       copy.chunking = null;
       copy.range = List.of(start, end);
@@ -242,7 +242,7 @@ public record SourceStatement(
         settings,
         user,
         queryId,
-        copy.expectedIdleSeconds,
+        copy.expectedCpuSeconds,
         copy.expectedByteCount,
         copy.timeoutMillis,
         copy.pageReads,
@@ -261,7 +261,7 @@ public record SourceStatement(
     List<ScannedPartition> partitions;
     List<PartitionProof> proofs;
     List<Input> inputs;
-    double expectedIdleSeconds;
+    double expectedCpuSeconds;
     double expectedByteCount;
     long timeoutMillis;
     List<PageReads> pageReads;
@@ -276,7 +276,7 @@ public record SourceStatement(
       partitions = original.partitions;
       proofs = original.proofs;
       inputs = original.inputs;
-      expectedIdleSeconds = original.expectedIdleSeconds;
+      expectedCpuSeconds = original.expectedCpuSeconds;
       expectedByteCount = original.expectedByteCount;
       timeoutMillis = original.timeoutMillis;
       pageReads = original.pageReads;

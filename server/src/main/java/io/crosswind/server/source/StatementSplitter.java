@@ -89,7 +89,7 @@ final class StatementSplitter {
     int partCount =
         Math.min(
             StatementParts.countRowParts(
-                statement.expectedByteCount(), statement.expectedIdleSeconds(), roundTripSeconds),
+                statement.expectedByteCount(), statement.expectedCpuSeconds(), roundTripSeconds),
             freeConnectionCount / 2);
     if (partCount < 2
         || statement.columnTypes().isEmpty()

@@ -36,7 +36,7 @@ final class NodeMonitor {
           site.recordProgress(nowSeconds, tracked, progress);
           if (progress.state() == StageProgress.State.FINISHED) {
             throughput.recordStage(
-                nowSeconds, progress.executionSeconds(), stage.work().expected().idleSeconds());
+                nowSeconds, progress.executionSeconds(), stage.work().expected().cpuSeconds());
           }
           return site.getAttainedService(tracked);
         }

@@ -29,12 +29,12 @@ class CongestedLinkTest {
     int targetPort = config.getNode("n1").clusterPort();
     Path file = directory.resolve("crosswind.yaml");
     try (var proxy =
-            new LaneProxy(
+            new ConnectionProxy(
                 0,
                 () -> new Socket(InetAddress.getLoopbackAddress(), targetPort),
                 index ->
                     isCongested
-                        ? Duration.ofMillis(index == Lane.CONTROL ? 60_000 : 200)
+                        ? Duration.ofMillis(index == LinkConnection.CONTROL ? 60_000 : 200)
                         : Duration.ZERO);
         var receiver = new TcpExchange(config, "n1");
         var sender =

@@ -14,7 +14,7 @@ import java.util.TreeMap;
 /** The derived schema of some types, as a descriptor and as the text of a {@code .proto} file. */
 final class ProtoFile {
   static final String PROTOCOL_VERSION_LINE =
-      "// Protocol version: " + LaneHandler.PROTOCOL_VERSION;
+      "// Protocol version: " + ConnectionHandler.PROTOCOL_VERSION;
 
   private static final String HEADER =
       """

@@ -175,7 +175,7 @@ class TcpExchangeTest {
     int port = config.getNode("n1").clusterPort();
     var targetHost = new AtomicReference<String>("127.0.0.2");
     try (var _ =
-        new LaneProxy(port, () -> new Socket(targetHost.get(), port), _ -> Duration.ZERO)) {
+        new ConnectionProxy(port, () -> new Socket(targetHost.get(), port), _ -> Duration.ZERO)) {
       TcpExchange peer = startExchange(config, "n0");
       TcpExchange oldProcess = startExchange(loadConfigWithListenHost("n1", "127.0.0.2"), "n1");
       await().atMost(TIMEOUT).during(Duration.ofSeconds(1)).until(() -> peer.isReachable("n1"));
@@ -248,7 +248,7 @@ class TcpExchangeTest {
   @Test
   void failsACallWhoseRequestIsLostBeforeItsTimeout() throws IOException {
     ClusterConfig config = TestConfigs.createConfig(directory, 3, "sources: []");
-    try (LaneProxy proxy = startResettingProxy(config.getNode("n2"))) {
+    try (ConnectionProxy proxy = startResettingProxy(config.getNode("n2"))) {
       TcpExchange caller = startProxiedCaller(config, proxy);
 
       assertThat(
@@ -263,7 +263,7 @@ class TcpExchangeTest {
   @Test
   void resendsALostResponseWithoutRunningTheHandlerAgain() throws IOException {
     ClusterConfig config = TestConfigs.createConfig(directory, 3, "sources: []");
-    try (LaneProxy proxy = startResettingProxy(config.getNode("n2"))) {
+    try (ConnectionProxy proxy = startResettingProxy(config.getNode("n2"))) {
       TcpExchange caller = startProxiedCaller(config, proxy);
       byte[] payload = createLargePayload();
       var callCount = new AtomicInteger();
@@ -288,7 +288,7 @@ class TcpExchangeTest {
     var segmentDelay = new AtomicReference<Duration>(Duration.ZERO);
     CompletableFuture<Boolean> response;
     try (var proxy =
-        new LaneProxy(
+        new ConnectionProxy(
             TestConfigs.findFreePort(),
             () -> new Socket(target.host(), target.clusterPort()),
             _ -> segmentDelay.get())) {
@@ -308,7 +308,7 @@ class TcpExchangeTest {
   @Test
   void callSurvivesTheCloseOfAConnectionThatCarriesNoPartOfIt() throws Exception {
     ClusterConfig config = TestConfigs.createConfig(directory, 3, "sources: []");
-    try (LaneProxy proxy = startResettingProxy(config.getNode("n2"))) {
+    try (ConnectionProxy proxy = startResettingProxy(config.getNode("n2"))) {
       byte[] payload = createLargePayload();
       String payloadHex = HexFormat.of().formatHex(payload);
       var isHeld = new AtomicBoolean();
@@ -346,7 +346,7 @@ class TcpExchangeTest {
       byte[] requestBytes, byte[] responseBytes, String callerNode, String calleeNode)
       throws IOException {
     ClusterConfig config = TestConfigs.createConfig(directory, 3, "sources: []");
-    try (LaneProxy proxy = startResettingProxy(config.getNode("n2"))) {
+    try (ConnectionProxy proxy = startResettingProxy(config.getNode("n2"))) {
       Map<String, TcpExchange> endpoints = startRelayedEndpoints(config, proxy);
       requireNonNull(endpoints.get(calleeNode))
           .registerCallHandler(Numbered.class, (_, _) -> new Numbered(0, responseBytes));
@@ -368,7 +368,7 @@ class TcpExchangeTest {
   @IntermittentFailure("a relay acknowledges a message before it has forwarded it")
   void endsACallWhoseRelayStopsBeforeItsTimeout() throws IOException {
     ClusterConfig config = TestConfigs.createConfig(directory, 3, "sources: []");
-    try (LaneProxy proxy = startResettingProxy(config.getNode("n2"))) {
+    try (ConnectionProxy proxy = startResettingProxy(config.getNode("n2"))) {
       TcpExchange caller = requireNonNull(startRelayedEndpoints(config, proxy).get("n1"));
       CompletableFuture<String> response =
           caller.call(
@@ -382,7 +382,8 @@ class TcpExchangeTest {
   }
 
   /** Returns n1 and n2, which prefer n0 as their relay. n0 connects to n2 through {@code proxy}. */
-  private Map<String, TcpExchange> startRelayedEndpoints(ClusterConfig config, LaneProxy proxy) {
+  private Map<String, TcpExchange> startRelayedEndpoints(
+      ClusterConfig config, ConnectionProxy proxy) {
     startProxiedCaller(config, proxy);
     TcpExchange proxied = exchanges.getLast();
     TcpExchange direct = startExchange(config, "n1");
@@ -400,9 +401,9 @@ class TcpExchangeTest {
   }
 
   /** Closes the first connection that carries the bytes of {@link #createLargePayload}. */
-  private static LaneProxy startResettingProxy(NodeConfig target) throws IOException {
+  private static ConnectionProxy startResettingProxy(NodeConfig target) throws IOException {
     var proxy =
-        new LaneProxy(
+        new ConnectionProxy(
             TestConfigs.findFreePort(),
             () -> new Socket(target.host(), target.clusterPort()),
             _ -> Duration.ZERO);
@@ -414,7 +415,7 @@ class TcpExchangeTest {
   }
 
   /** Starts n0 and then n2, and returns n0, which connects to n2 through {@code proxy}. */
-  private TcpExchange startProxiedCaller(ClusterConfig config, LaneProxy proxy) {
+  private TcpExchange startProxiedCaller(ClusterConfig config, ConnectionProxy proxy) {
     String host = config.getNode("n2").host();
     TcpExchange caller = new TcpExchange(config, "n0");
     exchanges.add(caller);

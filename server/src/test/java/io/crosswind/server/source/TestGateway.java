@@ -71,7 +71,7 @@ final class TestGateway implements AutoCloseable {
   }
 
   private static SourceStatement createStatement(
-      String sql, List<TableVersion> tables, double expectedIdleSeconds) {
+      String sql, List<TableVersion> tables, double expectedCpuSeconds) {
     return new SourceStatement(
         sql,
         tables,
@@ -80,7 +80,7 @@ final class TestGateway implements AutoCloseable {
         SessionSettings.createDefault("UTC"),
         "user",
         "query",
-        expectedIdleSeconds,
+        expectedCpuSeconds,
         0,
         600_000);
   }

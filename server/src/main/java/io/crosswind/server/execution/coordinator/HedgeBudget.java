@@ -20,8 +20,7 @@ public final class HedgeBudget {
   void recordPlan(Plan plan) {
     double idleSeconds = 0;
     for (Stage stage : plan.stages()) {
-      idleSeconds +=
-          stage.site() instanceof Site.Server ? stage.work().expected().idleSeconds() : 0;
+      idleSeconds += stage.site() instanceof Site.Server ? stage.work().expected().cpuSeconds() : 0;
     }
     refundWork(WASTE_FRACTION * idleSeconds);
   }

@@ -105,7 +105,7 @@ final class SlowStart {
     double measuredSeconds = 0;
     double unmeasuredSeconds = 0;
     for (Stage stage : plan.stages()) {
-      double idleSeconds = stage.work().expected().idleSeconds();
+      double idleSeconds = stage.work().expected().cpuSeconds();
       if (stage.site() instanceof Site.Server) {
         sourceSeconds += idleSeconds;
       } else if (stage.work().logDeviation() < MIN_UNMEASURED_LOG_DEVIATION) {

@@ -62,7 +62,7 @@ final class StageEntry {
     serviceRate =
         prediction == null || prediction.executionSeconds() == 0
             ? 0
-            : Math.min(1, stage.work().expected().idleSeconds() / prediction.executionSeconds());
+            : Math.min(1, stage.work().expected().cpuSeconds() / prediction.executionSeconds());
   }
 
   /** {@code clockOffsetNanos} is the worker's clock minus the coordinator's. */

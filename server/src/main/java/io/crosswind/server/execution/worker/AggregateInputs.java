@@ -1,6 +1,6 @@
 package io.crosswind.server.execution.worker;
 
-import io.crosswind.planner.dataflow.FeedAnalysis;
+import io.crosswind.planner.dataflow.FragmentInputAnalysis;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -26,7 +26,7 @@ final class AggregateInputs {
     List<Integer> decisiveIndexes =
         switch (operation) {
           case Operation.Evaluate evaluation ->
-              FeedAnalysis.listAggregatedFeeds(evaluation.relation());
+              FragmentInputAnalysis.listAggregatedInputs(evaluation.relation());
           case Operation.LocalSql sql -> sql.aggregatedInputs();
           default -> List.of();
         };

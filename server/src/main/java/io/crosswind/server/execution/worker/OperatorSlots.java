@@ -231,7 +231,7 @@ final class OperatorSlots {
     }
 
     double getIdleSeconds() {
-      return stage.work().expected().idleSeconds();
+      return stage.work().expected().cpuSeconds();
     }
 
     /** Returns false if the inputs are slow, so that the stage should start before their end. */

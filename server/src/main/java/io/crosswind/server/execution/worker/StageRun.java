@@ -273,7 +273,7 @@ final class StageRun {
                 context.settings().toPortable(),
                 context.user(),
                 context.queryId(),
-                stage.work().expected().idleSeconds(),
+                stage.work().expected().cpuSeconds(),
                 stage.work().expected().byteCount(),
                 context.timeoutMillis())
             .withPages(stage.work().expected().pageReads(), sql.chunking())
@@ -332,7 +332,7 @@ final class StageRun {
       return true;
     }
     if (StageInputs.countBytes(inputs) <= MAX_UNISOLATED_INPUT_BYTE_COUNT
-        && stage.work().expected().idleSeconds() <= MAX_UNISOLATED_IDLE_SECONDS) {
+        && stage.work().expected().cpuSeconds() <= MAX_UNISOLATED_IDLE_SECONDS) {
       return false;
     }
     LOGGER.info(
@@ -368,7 +368,7 @@ final class StageRun {
   private void executeLocally(
       Operation.LocalSql sql, List<List<Spool>> inputs, SessionSettings settings) {
     try (var slot =
-        services.localSlots().requestSlot(context.user(), stage.work().expected().idleSeconds())) {
+        services.localSlots().requestSlot(context.user(), stage.work().expected().cpuSeconds())) {
       cancellation.await(slot.granted);
       services
           .localDatabase()

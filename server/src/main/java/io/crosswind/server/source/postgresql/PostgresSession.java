@@ -371,7 +371,7 @@ final class PostgresSession implements ServerSession {
 
     return roundTripSeconds > FAR_ROUND_TRIP_SECONDS
         && !statement.isChunk()
-        && statement.expectedIdleSeconds() < roundTripSeconds / Worker.MAX_PIPELINE_DEPTH
+        && statement.expectedCpuSeconds() < roundTripSeconds / Worker.MAX_PIPELINE_DEPTH
         && statement.countInputBytes() + statement.sql().length() < MAX_SHARING_BYTE_COUNT;
   }
 

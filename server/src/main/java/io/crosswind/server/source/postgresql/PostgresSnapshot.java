@@ -177,7 +177,7 @@ final class PostgresSnapshot implements ServerSession.Snapshot {
           }
           double busySeconds =
               worker.estimateBusySeconds(
-                  pipeline.getServerSeconds(), statement.expectedIdleSeconds());
+                  pipeline.getServerSeconds(), statement.expectedCpuSeconds());
           return new SourceTiming(
               (System.nanoTime() - startNanos) / 1e9 - executionSeconds,
               executionSeconds,

@@ -11,7 +11,7 @@ import java.util.List;
  * @param id the index of the {@code Relation.Input} or {@code InputArray} that reads it
  * @param isKeySet whether equal rows may be removed. Its columns are read by position.
  */
-public record Feed(
+public record FragmentInput(
     int id,
     Dataset producer,
     List<Variable> columns,

@@ -16,7 +16,7 @@ import java.util.Objects;
 import java.util.function.LongSupplier;
 
 /** The unfinished queries and demands of each user at this coordinator. */
-final class UserLedger {
+final class UserUsageTracker {
   private static final double MIN_REPORTED_LINK_SECONDS = 0.5;
 
   private final Map<String, Integer> queryCountsByUser = new HashMap<>();
@@ -34,7 +34,7 @@ final class UserLedger {
   /** The demands at one resource, as one user competes with them. */
   record Usage(Backlog ownBacklog, Backlog totalBacklog, int otherUserCount) {}
 
-  UserLedger(LongSupplier nanoClock) {
+  UserUsageTracker(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
   }
 

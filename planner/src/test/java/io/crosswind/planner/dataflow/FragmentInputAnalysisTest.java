@@ -9,7 +9,7 @@ import io.crosswind.planner.algebra.Types;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class FeedAnalysisTest {
+class FragmentInputAnalysisTest {
   @Test
   void listsTheColumnThatAJoinComparesWithAnyElementOfAnArray() {
     var key = new Variable(1, Types.INTEGER);
@@ -23,7 +23,8 @@ class FeedAnalysisTest {
             new Relation.Input(1, List.of(first, second)),
             new Scalar.ArrayComparison(Scalar.Comparator.EQUAL, /* isAny= */ true, key, array));
 
-    assertThat(FeedAnalysis.listLookupColumns(join, List.of(key))).containsExactly(List.of(0));
-    assertThat(FeedAnalysis.listLookupColumns(join, List.of(first, second))).isEmpty();
+    assertThat(FragmentInputAnalysis.listLookupColumns(join, List.of(key)))
+        .containsExactly(List.of(0));
+    assertThat(FragmentInputAnalysis.listLookupColumns(join, List.of(first, second))).isEmpty();
   }
 }

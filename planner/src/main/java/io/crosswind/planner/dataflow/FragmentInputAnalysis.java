@@ -30,17 +30,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Finds how a fragment's relation uses its feeds. */
-public final class FeedAnalysis {
-  private FeedAnalysis() {}
+/** Finds how a fragment's relation uses its inputs. */
+public final class FragmentInputAnalysis {
+  private FragmentInputAnalysis() {}
 
-  /** Returns the feeds without whose rows {@code relation} has none. */
-  public static Set<Integer> listRequiredFeeds(Relation relation) {
+  /** Returns the inputs without whose rows {@code relation} has none. */
+  public static Set<Integer> listRequiredInputs(Relation relation) {
     Set<Integer> required = new HashSet<>();
     switch (relation) {
       case Relation.Input input -> required.add(input.index());
       case Filter filter -> {
-        required.addAll(listRequiredFeeds(filter.input()));
+        required.addAll(listRequiredInputs(filter.input()));
         for (Scalar conjunct : Scalars.listConjuncts(filter.condition())) {
           if (conjunct instanceof ArrayComparison(var _, var isAny, var _, InputArray array)
               && isAny) {
@@ -49,37 +49,37 @@ public final class FeedAnalysis {
         }
       }
       case Join join when join.kind() != JoinKind.FULL -> {
-        required.addAll(listRequiredFeeds(join.left()));
+        required.addAll(listRequiredInputs(join.left()));
         if (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI) {
-          required.addAll(listRequiredFeeds(join.right()));
+          required.addAll(listRequiredInputs(join.right()));
         }
       }
       case Aggregate aggregate
           when !aggregate.keys().isEmpty()
               && !aggregate.groupingSets().contains(List.<Variable>of()) ->
-          required.addAll(listRequiredFeeds(aggregate.input()));
+          required.addAll(listRequiredInputs(aggregate.input()));
       case SetOperation operation when operation.operator() != SetOperator.UNION_ALL ->
-          required.addAll(listRequiredFeeds(operation.inputs().getFirst()));
+          required.addAll(listRequiredInputs(operation.inputs().getFirst()));
       case Project _, Window _, DistinctOn _, Sort _, Limit _ ->
-          required.addAll(listRequiredFeeds(Relations.listInputs(relation).getFirst()));
+          required.addAll(listRequiredInputs(Relations.listInputs(relation).getFirst()));
       default -> {}
     }
     return required;
   }
 
   /**
-   * Returns, in order, the feeds without whose rows the aggregate without keys that ends {@code
+   * Returns, in order, the inputs without whose rows the aggregate without keys that ends {@code
    * relation} gets none.
    */
-  public static List<Integer> listAggregatedFeeds(Relation relation) {
+  public static List<Integer> listAggregatedInputs(Relation relation) {
     if (Relations.hasSubquery(relation)) {
       return List.of();
     }
     return switch (relation) {
       case Aggregate aggregate when aggregate.keys().isEmpty() ->
-          listRequiredFeeds(aggregate.input()).stream().sorted().toList();
+          listRequiredInputs(aggregate.input()).stream().sorted().toList();
       case Project _, Filter _, Sort _, Limit _ ->
-          listAggregatedFeeds(Relations.listInputs(relation).getFirst());
+          listAggregatedInputs(Relations.listInputs(relation).getFirst());
       default -> List.of();
     };
   }

@@ -10,13 +10,13 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A slot that was requested at {@code requestNanos}, in which one statement runs. */
-record SlotTurn(
+record SlotGrant(
     OwnedServer server,
     SlotScheduler.Slot slot,
     Function<ServerSession, ServerSession.Snapshot> snapshotFinder,
     long requestNanos,
     Runnable onClose)
-    implements Turn {
+    implements ExecutionGrant {
 
   /** An error names the source, unless {@code output} has thrown it. */
   @Override

@@ -15,7 +15,7 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
 /** Forwards loopback connections, and delays each segment by its connection's index. */
-final class LaneProxy implements AutoCloseable {
+final class ConnectionProxy implements AutoCloseable {
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final ServerSocket listener;
   private final Callable<Socket> targetConnector;
@@ -24,7 +24,7 @@ final class LaneProxy implements AutoCloseable {
   private volatile boolean hasReset;
   private final Map<Socket, Long> clientByteCounts = new ConcurrentHashMap<>();
 
-  LaneProxy(int port, Callable<Socket> targetConnector, IntFunction<Duration> segmentDelays)
+  ConnectionProxy(int port, Callable<Socket> targetConnector, IntFunction<Duration> segmentDelays)
       throws IOException {
     this.targetConnector = targetConnector;
     this.segmentDelays = segmentDelays;

@@ -22,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Exchanges greetings on a new connection, then passes its frames to the link. */
-final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LaneHandler.class);
+final class ConnectionHandler extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionHandler.class);
 
   /**
    * Increases if a change breaks the rules of {@link RecordCodec}, or adds a field that a receiver
@@ -47,16 +47,16 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final Transport transport;
   private final @Nullable String dialedNode;
-  private int laneIndex;
-  private @Nullable Lane lane;
+  private int connectionIndex;
+  private @Nullable LinkConnection connection;
   private @Nullable Link link;
   private boolean hasReadFrame;
 
-  /** {@code dialedNode} is null, and {@code laneIndex} unused, on an accepted connection. */
-  LaneHandler(Transport transport, @Nullable String dialedNode, int laneIndex) {
+  /** {@code dialedNode} is null, and {@code connectionIndex} unused, on an accepted connection. */
+  ConnectionHandler(Transport transport, @Nullable String dialedNode, int connectionIndex) {
     this.transport = transport;
     this.dialedNode = dialedNode;
-    this.laneIndex = laneIndex;
+    this.connectionIndex = connectionIndex;
   }
 
   @Override
@@ -66,9 +66,9 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    lane = new Lane(context.channel());
+    connection = new LinkConnection(context.channel());
     if (dialedNode != null) {
-      sendHello(lane);
+      sendHello(connection);
     }
     Runnable timeout =
         () -> {
@@ -100,8 +100,8 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (link != null && !hasReadFrame && !Lane.isControl(laneIndex)) {
-      link.receivePartialFrame(laneIndex);
+    if (link != null && !hasReadFrame && !LinkConnection.isControl(connectionIndex)) {
+      link.receivePartialFrame(connectionIndex);
     }
     hasReadFrame = false;
   }
@@ -115,8 +115,8 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    if (link != null && lane != null) {
-      link.removeLane(laneIndex, lane);
+    if (link != null && connection != null) {
+      link.removeConnection(connectionIndex, connection);
     }
   }
 
@@ -149,13 +149,13 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
           "node %s is not configured at that address".formatted(hello.node()));
     }
     verifyCertificate(context, hello.node());
-    Lane greetedLane = Objects.requireNonNull(lane);
+    LinkConnection greetedConnection = Objects.requireNonNull(connection);
     if (dialedNode != null) {
       greetedLink.confirmIncarnation(hello.incarnation());
     }
-    if (hello.laneIndex() != PROBE_LANE_INDEX) {
+    if (hello.connectionIndex() != PROBE_LANE_INDEX) {
       if (greetedLink.isConfirmedProcess(hello.incarnation())) {
-        attachLane(context, greetedLink, hello);
+        attachConnection(context, greetedLink, hello);
       } else {
         // The first probe may have started before the peer was listening.
         var _ =
@@ -167,25 +167,27 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
                             ? CompletableFuture.completedFuture(true)
                             : transport.probeAddress(greetedLink),
                     context.executor())
-                .thenRunAsync(() -> attachLane(context, greetedLink, hello), context.executor());
+                .thenRunAsync(
+                    () -> attachConnection(context, greetedLink, hello), context.executor());
       }
     } else if (dialedNode != null) {
-      greetedLane.close();
+      greetedConnection.close();
     } else {
-      laneIndex = PROBE_LANE_INDEX;
-      sendHello(greetedLane);
+      connectionIndex = PROBE_LANE_INDEX;
+      sendHello(greetedConnection);
       if (greetedLink.isConnectedToAnotherProcess(hello.incarnation())) {
         var _ = transport.probeAddress(greetedLink);
       }
     }
   }
 
-  private void attachLane(ChannelHandlerContext context, Link greetedLink, Frame.Hello hello) {
-    Lane greetedLane = Objects.requireNonNull(lane);
+  private void attachConnection(
+      ChannelHandlerContext context, Link greetedLink, Frame.Hello hello) {
+    LinkConnection greetedConnection = Objects.requireNonNull(connection);
     if (!context.channel().isActive()
         || transport.isSuspended()
         || !greetedLink.equals(transport.findLink(hello.node()))) {
-      greetedLane.close();
+      greetedConnection.close();
       return;
     }
     if (!greetedLink.isConfirmedProcess(hello.incarnation())) {
@@ -200,20 +202,20 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     if (dialedNode == null) {
-      laneIndex = Objects.checkIndex(hello.laneIndex(), Lane.COUNT);
-      sendHello(greetedLane);
+      connectionIndex = Objects.checkIndex(hello.connectionIndex(), LinkConnection.COUNT);
+      sendHello(greetedConnection);
     }
-    configureLane(context);
+    configureConnection(context);
     link = greetedLink;
-    link.addLane(laneIndex, greetedLane, hello.incarnation());
-    if (Lane.isControl(laneIndex)) {
+    link.addConnection(connectionIndex, greetedConnection, hello.incarnation());
+    if (LinkConnection.isControl(connectionIndex)) {
       // Removing the decoder passes the bytes that followed the greeting on to the decompressor.
       context.pipeline().remove("frames");
     }
   }
 
-  private void configureLane(ChannelHandlerContext context) {
-    if (Lane.isControl(laneIndex)) {
+  private void configureConnection(ChannelHandlerContext context) {
+    if (LinkConnection.isControl(connectionIndex)) {
       context.channel().config().setWriteBufferWaterMark(CONTROL_WATER_MARK);
 
       context.pipeline().addBefore(context.name(), null, new StreamCompressionCodec());
@@ -236,7 +238,7 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
           .channel()
           .config()
           .setWriteBufferWaterMark(
-              laneIndex < Lane.FIRST_BULK ? SMALL_WATER_MARK : BULK_WATER_MARK);
+              connectionIndex < LinkConnection.FIRST_BULK ? SMALL_WATER_MARK : BULK_WATER_MARK);
     }
   }
 
@@ -249,13 +251,13 @@ final class LaneHandler extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
-  private void sendHello(Lane target) {
+  private void sendHello(LinkConnection target) {
     target.writeFrame(
         new Frame.Hello(
             PROTOCOL_VERSION,
             transport.getLocalNode(),
             transport.getIncarnation(),
-            laneIndex,
+            connectionIndex,
             transport.formatLocalAddress()));
   }
 

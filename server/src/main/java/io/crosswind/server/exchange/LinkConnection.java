@@ -7,7 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /** One established connection of a link. Its index decides what it carries. */
-final class Lane {
+final class LinkConnection {
   static final int CONTROL = 0;
 
   /** Second copies of control messages, while the link loses packets. */
@@ -48,13 +48,13 @@ final class Lane {
   private final boolean usesBbr;
   private TcpSocket.Statistics statistics = TcpSocket.Statistics.ZERO;
 
-  Lane(Channel channel) {
+  LinkConnection(Channel channel) {
     this.channel = channel;
     usesBbr = TcpSocket.selectBbr(channel);
   }
 
-  static boolean isControl(int laneIndex) {
-    return laneIndex < SMALL;
+  static boolean isControl(int connectionIndex) {
+    return connectionIndex < SMALL;
   }
 
   boolean usesBbr() {

@@ -9,17 +9,17 @@ package io.crosswind.planner.estimation;
  * @param otherStageSeconds the integral of the number of our other running stages
  * @param sessionSeconds the integral of {@link StorageEstimator#getSessionCount}
  */
-record Exposure(
+record LoadIntegral(
     double seconds,
     double cpuService,
     double storageService,
     double otherStageSeconds,
     double sessionSeconds) {
-  static final Exposure ZERO = new Exposure(0, 0, 0, 0, 0);
+  static final LoadIntegral ZERO = new LoadIntegral(0, 0, 0, 0, 0);
 
   /** Returns this plus {@code factor} times {@code other}. */
-  Exposure addScaled(Exposure other, double factor) {
-    return new Exposure(
+  LoadIntegral addScaled(LoadIntegral other, double factor) {
+    return new LoadIntegral(
         seconds + factor * other.seconds,
         cpuService + factor * other.cpuService,
         storageService + factor * other.storageService,

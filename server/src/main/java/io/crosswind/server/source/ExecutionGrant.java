@@ -6,9 +6,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The end of a statement's wait at its server: a slot, or the first chunk of a scan. */
-interface Turn extends AutoCloseable {
+interface ExecutionGrant extends AutoCloseable {
   /**
-   * Runs a statement in this turn, once.
+   * Runs a statement under this grant, once.
    *
    * @param statement is called again for each chunk
    * @param memberCount how many of the queued statements it completes
