@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -46,30 +45,6 @@ public final class ColumnBindingCheck {
   private final Predicate<String> isValidSql;
   private final QueryTokens tokens;
   private final Set<Integer> variableTokenIndexes = new HashSet<>();
-
-  /**
-   * A query around a node.
-   *
-   * @param visibleEntryCount how many of its first range table entries the node can reference
-   * @param sublink the innermost sublink of {@code query} that contains the node
-   */
-  record QueryLevel(
-      TreeNode query,
-      int visibleEntryCount,
-      @Nullable TreeNode sublink,
-      @Nullable QueryLevel parent) {
-    QueryLevel(TreeNode query, @Nullable QueryLevel parent) {
-      this(query, query.getNodes("rtable").size(), null, parent);
-    }
-
-    QueryLevel getAncestor(int levelCount) {
-      return levelCount == 0 ? this : Objects.requireNonNull(parent).getAncestor(levelCount - 1);
-    }
-
-    TreeNode getEntry(int number) {
-      return query.getNodes("rtable").get(number - 1);
-    }
-  }
 
   private record ScopedNode(TreeNode node, QueryLevel level) {}
 

@@ -5,7 +5,6 @@ import static io.crosswind.server.analysis.ColumnBindingCheck.INVALID_OBJECT_DEF
 import static io.crosswind.server.analysis.ColumnBindingCheck.JOIN;
 
 import io.crosswind.planner.error.QueryException;
-import io.crosswind.server.analysis.ColumnBindingCheck.QueryLevel;
 import java.util.List;
 import java.util.stream.IntStream;
 

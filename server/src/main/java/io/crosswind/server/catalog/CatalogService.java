@@ -2,7 +2,6 @@ package io.crosswind.server.catalog;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -25,12 +24,10 @@ import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.RestoredCatalog;
 import io.crosswind.server.source.SourceGateway;
-import io.crosswind.server.source.SourceSchema;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,7 +36,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -245,15 +241,8 @@ public final class CatalogService implements AutoCloseable {
    * with it, because a migration changes them too.
    */
   public void refreshChangedSource(String source, Set<TableName> tables) {
-    Set<String> related = new HashSet<>();
-    for (TableConfig table : config.tables()) {
-      List<String> sources = Lists.transform(table.partitions(), TableConfig.Partition::source);
-      if (tables.contains(new TableName("public", table.name())) && sources.contains(source)) {
-        related.addAll(sources);
-      }
-    }
-    related.remove(source);
-    CompletableFuture<?> relatedRefreshes = refreshes.startRefreshes(related);
+    CompletableFuture<?> relatedRefreshes =
+        refreshes.startRefreshes(SourceMentions.findSharingSources(config, source, tables));
     refreshSource(source);
     relatedRefreshes.join();
   }
@@ -263,20 +252,14 @@ public final class CatalogService implements AutoCloseable {
    * source whose last poll has failed keeps its labels.
    */
   public void refreshEnums(Set<UserType> enums) {
-    Predicate<SourceSchema.Type> isMerged =
-        type ->
-            type.kind() == SourceSchema.TypeKind.ENUM
-                && enums.stream()
-                    .anyMatch(merged ->
-                        merged.sourceNames().containsValue(type.name())
-                            && TypeMerger.isSubsequence(type.labels(), merged.labels()));
     Map<String, SourceState> matching =
         Maps.filterValues(
             states,
             state ->
                 state.error() == null
                     && state.schema() != null
-                    && state.schema().types().stream().anyMatch(isMerged));
+                    && state.schema().types().stream()
+                        .anyMatch(type -> TypeMerger.mayBeMergedInto(type, enums)));
     refreshes.startRefreshes(Set.copyOf(matching.keySet()), ENUM_REFRESH_TIMEOUT).join();
   }
 

@@ -1,9 +1,13 @@
 package io.crosswind.server.catalog;
 
+import com.google.common.collect.Lists;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.SourceConfig;
 import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.config.ViewConfig;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -37,5 +41,19 @@ final class SourceMentions {
                 .flatMap(table -> table.partitions().stream())
                 .map(TableConfig.Partition::source))
         .collect(Collectors.toSet());
+  }
+
+  /** Returns the other sources of those {@code tables} that have a partition at {@code source}. */
+  static Set<String> findSharingSources(
+      ClusterConfig config, String source, Set<TableName> tables) {
+    Set<String> related = new HashSet<>();
+    for (TableConfig table : config.tables()) {
+      List<String> sources = Lists.transform(table.partitions(), TableConfig.Partition::source);
+      if (tables.contains(new TableName("public", table.name())) && sources.contains(source)) {
+        related.addAll(sources);
+      }
+    }
+    related.remove(source);
+    return related;
   }
 }

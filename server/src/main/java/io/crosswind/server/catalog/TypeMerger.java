@@ -410,4 +410,13 @@ final class TypeMerger {
   static String removeSuffix(String name) {
     return name.substring(0, name.length() - getSuffix(name).length());
   }
+
+  /** Returns whether {@code type} is an enum that may be an input of one of {@code enums}. */
+  static boolean mayBeMergedInto(SourceSchema.Type type, Set<UserType> enums) {
+    return type.kind() == SourceSchema.TypeKind.ENUM
+        && enums.stream()
+            .anyMatch(merged ->
+                merged.sourceNames().containsValue(type.name())
+                    && isSubsequence(type.labels(), merged.labels()));
+  }
 }

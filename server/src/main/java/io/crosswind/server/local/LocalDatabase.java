@@ -17,7 +17,6 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.ByteBudget;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
-import io.crosswind.server.lexer.SearchPaths;
 import io.crosswind.server.local.executor.LocalTiming;
 import io.crosswind.server.local.executor.StageStatement;
 import io.crosswind.server.local.process.ConnectionPool;
@@ -512,14 +511,7 @@ public final class LocalDatabase implements AutoCloseable {
 
   /** Returns whether {@link #checkSearchPath} can throw for {@code settings}. */
   public boolean hasIncompleteSchema(SessionSettings settings) {
-    LogicalSchema schema = instances.getInstance().schema;
-    List<String> path = SearchPaths.parseSearchPath(settings.searchPath());
-    return path.size() > 1
-        && (schema.mapUnavailableRelations().keySet().stream()
-                .anyMatch(name -> path.contains(name.schema()))
-            || schema.catalog().sources().entrySet().stream()
-                .anyMatch(
-                    source -> path.contains(source.getKey()) && !source.getValue().isImported()));
+    return instances.getInstance().schema.isIncompleteFor(settings);
   }
 
   /**

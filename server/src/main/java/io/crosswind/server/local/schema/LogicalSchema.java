@@ -8,8 +8,10 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.lexer.SearchPaths;
 import io.crosswind.server.local.querytree.InexactConstructs;
 import io.crosswind.server.local.querytree.QueryTree;
 import io.crosswind.server.query.AnalyzedQuery;
@@ -227,5 +229,16 @@ public record LogicalSchema(
       }
     }
     return names;
+  }
+
+  /** Returns whether a search path of several schemas has one that lacks a relation here. */
+  public boolean isIncompleteFor(SessionSettings settings) {
+    List<String> path = SearchPaths.parseSearchPath(settings.searchPath());
+    return path.size() > 1
+        && (mapUnavailableRelations().keySet().stream()
+                .anyMatch(name -> path.contains(name.schema()))
+            || catalog.sources().entrySet().stream()
+                .anyMatch(
+                    source -> path.contains(source.getKey()) && !source.getValue().isImported()));
   }
 }

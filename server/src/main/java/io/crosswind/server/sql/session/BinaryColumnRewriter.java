@@ -110,7 +110,7 @@ final class BinaryColumnRewriter {
         assignments.add(new Assignment(allocator.createVariable(value.type()), value));
         columns.set(
             index,
-            context.includesText() ? Session.createTextColumn(BYTEA_COLUMN.name()) : BYTEA_COLUMN);
+            context.includesText() ? ResultColumn.ofText(BYTEA_COLUMN.name()) : BYTEA_COLUMN);
       }
     }
     return replaceColumns(query, columns, assignments, allocator);

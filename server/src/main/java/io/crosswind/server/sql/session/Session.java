@@ -25,7 +25,6 @@ import io.crosswind.server.sql.parser.TokenCursor;
 import io.crosswind.server.sql.temporary.ImportedTypeOids;
 import io.crosswind.server.sql.temporary.TableEditor;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +40,6 @@ import org.jspecify.annotations.Nullable;
 public final class Session implements AutoCloseable {
   public static final QueryError RESULT_TYPE_CHANGED =
       QueryError.of(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
-
-  static final int TEXT_OID = 25;
 
   private final QueryDispatcher dispatcher;
   private final Client client;
@@ -230,10 +227,11 @@ public final class Session implements AutoCloseable {
         switch (prepared.statement()) {
           case Statement.Select _ -> prepared.getQuery().columns();
           case Statement.CallFunctions calls -> SessionFunctions.describeColumns(calls);
-          case Statement.Explain _ -> createTextColumns("QUERY PLAN");
+          case Statement.Explain _ -> List.of(ResultColumn.ofText("QUERY PLAN"));
           case Statement.Show(String name) ->
-              createTextColumns(SessionParameters.getDisplayName(name));
-          case Statement.ShowAll _ -> createTextColumns("name", "setting");
+              List.of(ResultColumn.ofText(SessionParameters.getDisplayName(name)));
+          case Statement.ShowAll _ ->
+              List.of(ResultColumn.ofText("name"), ResultColumn.ofText("setting"));
           case Statement.Fetch fetch when !fetch.isMove() ->
               objects.getPortal(fetch.cursor()).getColumns();
           default -> null;
@@ -596,13 +594,5 @@ public final class Session implements AutoCloseable {
     return rowCount < maxRowCount
         ? Optional.of("FETCH " + portal.fetchedRowCount)
         : Optional.empty();
-  }
-
-  private static List<ResultColumn> createTextColumns(String... names) {
-    return Arrays.stream(names).map(Session::createTextColumn).toList();
-  }
-
-  static ResultColumn createTextColumn(String name) {
-    return new ResultColumn(name, ValueType.of("text"), TEXT_OID, (short) -1, -1);
   }
 }

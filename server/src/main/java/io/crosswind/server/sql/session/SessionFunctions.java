@@ -32,7 +32,7 @@ final class SessionFunctions {
         int number = call.arguments().get(index).parameterNumber();
         typeOids.addAll(Collections.nCopies(Math.max(0, number - typeOids.size()), 0));
         if (number > 0 && typeOids.get(number - 1) == 0) {
-          typeOids.set(number - 1, index == IS_LOCAL_INDEX ? BOOLEAN_OID : Session.TEXT_OID);
+          typeOids.set(number - 1, index == IS_LOCAL_INDEX ? BOOLEAN_OID : ResultColumn.TEXT_OID);
         }
       }
     }
@@ -44,7 +44,7 @@ final class SessionFunctions {
         .map(call ->
             call.arguments().isEmpty()
                 ? new ResultColumn(call.columnName(), ValueType.of("void"), VOID_OID, (short) 4, -1)
-                : Session.createTextColumn(call.columnName()))
+                : ResultColumn.ofText(call.columnName()))
         .toList();
   }
 
