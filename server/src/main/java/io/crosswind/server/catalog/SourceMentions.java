@@ -15,9 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/**
- * Guesses the sources of a query that cannot be analyzed, from the names that its text contains.
- */
+/** Finds the sources to refresh, from the names in a query's text or from a changed table. */
 final class SourceMentions {
   private SourceMentions() {}
 

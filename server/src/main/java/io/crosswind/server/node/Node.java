@@ -21,6 +21,7 @@ import io.crosswind.server.execution.coordinator.Coordinator;
 import io.crosswind.server.execution.coordinator.CoordinatorServices;
 import io.crosswind.server.execution.coordinator.HedgeBudget;
 import io.crosswind.server.execution.coordinator.NodeCompatibility;
+import io.crosswind.server.execution.coordinator.QueryDirectory;
 import io.crosswind.server.execution.worker.LocalSlots;
 import io.crosswind.server.execution.worker.Worker;
 import io.crosswind.server.execution.worker.WorkerServices;
@@ -176,16 +177,17 @@ public final class Node implements AutoCloseable {
             admission,
             worker,
             new HedgeBudget());
+    var directory = new QueryDirectory(services);
     var sqlServices =
         SqlServices.create(
             () -> config,
             dataDirectory,
-            new ClusterAnalysisServices(services),
+            new ClusterAnalysisServices(services, directory),
             localDatabase,
             cluster.getViewStore(),
             spoolFactory,
             telemetry::getClusterStatus);
-    coordinator = new Coordinator(services, sqlServices.requests());
+    coordinator = new Coordinator(services, directory, sqlServices.requests());
     closer.register(coordinator::close);
 
     clients =

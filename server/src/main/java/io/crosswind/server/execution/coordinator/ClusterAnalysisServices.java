@@ -13,7 +13,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves analyses from the admission controller, the catalog service and the query log. */
-public record ClusterAnalysisServices(CoordinatorServices services) implements AnalysisServices {
+public record ClusterAnalysisServices(CoordinatorServices services, QueryDirectory directory)
+    implements AnalysisServices {
   @Override
   public AnalyzedQuery admitAnalysis(String user, Supplier<AnalyzedQuery> analysis) {
     try {
@@ -40,6 +41,6 @@ public record ClusterAnalysisServices(CoordinatorServices services) implements A
 
   @Override
   public List<QueryReport> listReports(@Nullable String user, int maxCount) {
-    return services.queryLog().listRecentReports(user, maxCount);
+    return directory.listReports(user, maxCount);
   }
 }

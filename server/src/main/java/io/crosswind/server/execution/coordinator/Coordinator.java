@@ -48,13 +48,14 @@ public final class Coordinator implements QueryService, AutoCloseable {
   /** An attempt that is executing while the log saves its query. */
   private record Submission(QueryAttempt attempt, CompletableFuture<SavedQuery> save) {}
 
-  public Coordinator(CoordinatorServices services, RequestBuilder requestBuilder) {
+  public Coordinator(
+      CoordinatorServices services, QueryDirectory directory, RequestBuilder requestBuilder) {
     this.services = services;
     this.requestBuilder = requestBuilder;
     linkReporter =
         new LinkBacklogReporter(services.exchange(), services.membership(), services.admission());
     reportRouter = new ReportRouter(services.exchange());
-    directory = new QueryDirectory(services);
+    this.directory = directory;
     supersessionMonitor = new SupersessionMonitor(services, directory);
     QueryHandover.watchDisk(directory, services);
     services

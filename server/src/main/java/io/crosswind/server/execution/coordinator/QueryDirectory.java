@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Finds and cancels the queries of any node. A final state is always read from the log, so that a
  * client never sees one that a takeover could replace.
  */
-final class QueryDirectory {
+public final class QueryDirectory {
   private static final Duration OWNER_TIMEOUT = Duration.ofSeconds(1);
   private static final long MAX_OWNER_WAIT_MILLIS = 1_000;
   private static final long LOG_POLL_MILLIS = 50;
@@ -37,7 +37,7 @@ final class QueryDirectory {
   private final CoordinatorServices services;
   private final Map<String, QueryAttempt> attempts = new ConcurrentHashMap<>();
 
-  QueryDirectory(CoordinatorServices services) {
+  public QueryDirectory(CoordinatorServices services) {
     this.services = services;
     services
         .exchange()
@@ -100,6 +100,10 @@ final class QueryDirectory {
       }
       hasOwnerAnswered = progress.isPresent();
     }
+  }
+
+  List<QueryReport> listReports(@Nullable String user, int maxCount) {
+    return services.queryLog().listRecentReports(user, maxCount);
   }
 
   /** The owner publishes the cancellation with its stages; if it cannot, this node does. */
