@@ -113,6 +113,10 @@ Each file records one design decision: the problem, the options with their numbe
 - [Sources larger than memory](scale-large-sources.md)
 - [Load and source count on separate machines](scale-separate-machines.md)
 
+## Code structure
+
+- [Packages and classes with one job](code-packages.md)
+
 ## Benchmarks, testbed and tests
 
 - [The freight benchmark's last full record](benchmark-freight.md)
