@@ -37,5 +37,5 @@ has done so. No round trip or sync is added to a commit.
 404 for later queries, and what they acknowledge is dropped with their log. Changes made by 0.3.0 or earlier have no ID. Two logs that
 have both changed their voters refuse each other; the one with more changes serves clients.
 
-**Tests.** In `LogRecoveryTest`: `keepsTheLogOfAnIntactVoterIfTwoBackupsRanWithTheirOldConfiguration`,
+**Tests.** In `RestoredVotersTest`: `keepsTheLogOfAnIntactVoterIfTwoBackupsRanWithTheirOldConfiguration`,
 `keepsTheLogOfTheLaterVotersIfTwoBackupsDivergedInTheSameTerm` and `formsAQuorumWithAVoterThatMissedAChangeOfVoters`.

@@ -68,3 +68,8 @@ As a stress test, all phases ran at once on 11 shared cores, unpinned, with seve
 Another test aborted itself on a timeout, and now has the annotation too.
 
 None became an expected failure in CI. Each depends on a race or on the machine's speed, and one unexpected pass would fail the whole run. A test that rarely passes can only show that its issue is fixed, or that another exception has appeared.
+
+## The recovery tests
+
+In a later run at a load average of 60 to 140, `LogRecoveryTest` and `ViewRecoveryTest` took 510 s each. They are now five and four classes, whose tests
+summed to at most 193 s in that run. The server phase took 807 s, bounded by the sum of its classes, so the split gains time only with more JVMs or idle cores.

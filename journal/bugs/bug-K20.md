@@ -8,6 +8,6 @@
 
 **Fix.** One snapshot, and segments of 1 MB. The audit log is unchanged, because its records must be kept.
 
-**Test.** `LogRecoveryTest.retainsOnlyTheNewestSnapshot`. `soak` passed for an hour at its default rate with its limits unchanged, and again at `d95b5b17` on four cores of its own; docs/sizing.md has that run's figures. K20's run at twice that rate was stopped after four minutes: the audit log alone would take 24 of the 30 MB that are tolerated, so it would probably fail. K21's two hours were not repeated.
+**Test.** `DamagedLogTest.retainsOnlyTheNewestSnapshot`. `soak` passed for an hour at its default rate with its limits unchanged, and again at `d95b5b17` on four cores of its own; docs/sizing.md has that run's figures. K20's run at twice that rate was stopped after four minutes: the audit log alone would take 24 of the 30 MB that are tolerated, so it would probably fail. K21's two hours were not repeated.
 
 **Cost.** A segment is closed eight times as often. Not measured.

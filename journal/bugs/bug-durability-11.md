@@ -8,6 +8,6 @@ submission returned the new rows once its coordinator crashed.
 **Fix.** A query carries the definitions of the saved views that it reads (`QueryContext`), in the log too. A
 takeover, or an analysis after a source's schema change, applies those that differ through `SchemaOverlay`.
 
-**Test.** `ViewRecoveryTest#takeoverReadsTheDefinitionOfTheSubmission`.
+**Test.** `RedefinedRelationTest#takeoverReadsTheDefinitionOfTheSubmission`.
 
 **Cost.** The log holds those definitions until an HTTP query ends.

@@ -8,6 +8,6 @@
 
 **Fix.** The leader verifies it before sending, and writes a new snapshot from memory if that fails. The follower deletes rejected copies.
 
-**Test.** `LogRecoveryTest.replacesADamagedSnapshotOrDigest`.
+**Test.** `DamagedLogTest.replacesADamagedSnapshotOrDigest`.
 
 **Cost.** One more read for each transfer.

@@ -8,6 +8,6 @@
 
 **Fix.** 32 MiB of entries cause one too, or twice the last snapshot if that is more. 100 entries stay, besides the rest of their segment.
 
-**Test.** `LogRecoveryTest.compactsLargeEntriesAndSyncsTheSnapshotAsSoonAsAVoterReturns`.
+**Test.** `DamagedLogTest.compactsLargeEntriesAndSyncsTheSnapshotAsSoonAsAVoterReturns`.
 
 **Cost.** A lagging follower needs a snapshot sooner.

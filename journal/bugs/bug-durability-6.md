@@ -8,6 +8,6 @@
 
 **Fix.** The state machine syncs it in `pause`, before the rename. The transport syncs the directory before it replies.
 
-**Test.** `LogRecoveryTest.compactsLargeEntriesAndSyncsTheSnapshotAsSoonAsAVoterReturns`.
+**Test.** `DamagedLogTest.compactsLargeEntriesAndSyncsTheSnapshotAsSoonAsAVoterReturns`.
 
 **Cost.** A few syncs for each installation. The test observes the sync through Flight Recorder; it cuts no power.

@@ -8,6 +8,6 @@
 
 **Fix.** The leader sends chunks only to a live follower, and stops waiting when it goes down. Health is 503 until a voter has the log.
 
-**Test.** `LogRecoveryTest.compactsLargeEntriesAndSyncsTheSnapshotAsSoonAsAVoterReturns`.
+**Test.** `DamagedLogTest.compactsLargeEntriesAndSyncsTheSnapshotAsSoonAsAVoterReturns`.
 
 **Cost.** A load balancer skips a new voter until then.

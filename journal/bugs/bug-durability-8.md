@@ -8,6 +8,6 @@
 
 **Fix.** `StoredLog` verifies the digests, the newest snapshot and that the segments continue from it. Otherwise the log counts as damaged, and the leader's replaces it.
 
-**Test.** `LogRecoveryTest.replacesADamagedSnapshotOrDigest`.
+**Test.** `DamagedLogTest.replacesADamagedSnapshotOrDigest`.
 
 **Cost.** A start reads the snapshot twice.

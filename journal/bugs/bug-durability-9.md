@@ -8,6 +8,6 @@
 
 **Fix.** Each record has a CRC-32C in memory. After a failed read the leader answers, and the voter replays its log.
 
-**Test.** `LogRecoveryTest.rebuildsDamagedReportFilesInsteadOfServingThem`.
+**Test.** `DamagedLogTest.rebuildsDamagedReportFilesInsteadOfServingThem`.
 
 **Cost.** Four bytes of heap for each query.

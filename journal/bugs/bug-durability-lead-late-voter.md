@@ -8,6 +8,6 @@
 
 **Fix.** A configured voter is also unhealthy until the leader counts it.
 
-**Test.** `LogRecoveryTest.promotedNodeIsCopyingTheLogUntilItCountsAsAVoter`, which failed without the fix.
+**Test.** `VoterChangeTest.promotedNodeIsCopyingTheLogUntilItCountsAsAVoter`, which failed without the fix.
 
 **Cost.** A load balancer skips a promoted node until then.

@@ -8,6 +8,6 @@
 
 **Fix.** A voter whose started log ends before the inspected one abstains until it has caught up. A crash between the truncation and that mark still hides the loss.
 
-**Test.** `LogRecoveryTest.abstainsIfASegmentBecomesUnreadableAfterItsInspection`.
+**Test.** `DamagedLogTest.abstainsIfASegmentBecomesUnreadableAfterItsInspection`.
 
 **Cost.** None.

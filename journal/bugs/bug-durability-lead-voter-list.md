@@ -8,6 +8,6 @@
 
 **Fix.** A follower that has caught up, and has listed other voters than its leader for 10 s, moves its log aside and copies the leader's. The leader must have a majority without it.
 
-**Test.** `LogRecoveryTest.replacesALogWhoseStoredConfigurationIsDamaged`.
+**Test.** `DamagedLogTest.replacesALogWhoseStoredConfigurationIsDamaged`.
 
 **Cost.** None.

@@ -12,7 +12,7 @@
 
 **Open.** Binary results and writes of temporary tables parse the text with the installed type, and any cursor can be fetched in binary. These fail with 40001; the simple protocol no longer runs them again with the new entry. From the code, a `regtype[]` constant still keeps the OID.
 
-**Test.** `ViewRecoveryTest.restartReturnsWholeRowsOfTheTableMappingOfTheSubmission` and `restartResolvesARegtypeConstantToTheRestoredRowType`. `cursorAndWriteNeverReadWholeRowsOfAnEditedEntry` covers the error.
+**Test.** `EditedEntryTest.restartReturnsWholeRowsOfTheTableMappingOfTheSubmission` and `restartResolvesARegtypeConstantToTheRestoredRowType`. `cursorAndWriteNeverReadWholeRowsOfAnEditedEntry` covers the error.
 `restartedCursorReturnsWholeRowsOfTheTableMappingOfTheSubmission`, `restartReturnsBinaryWholeRowsOfTheTableMappingOfTheSubmission` and `restartedWriteStoresWholeRowsOfTheTableMappingOfTheSubmission` are expected to fail.
 
 **Cost.** The column is described with the OID that its type had at the submission.

@@ -1,6 +1,6 @@
 # history-150: `'now'` failed in a zone 16 hours or more from UTC
 
-**Found by** CI. `ViewRecoveryTest.takeoverAfterMidnightKeepsRelativeDays` picks the zone in which midnight is a minute away, and had never run between 16:00 and 24:00 UTC.
+**Found by** CI. `MidnightTakeoverTest.takeoverAfterMidnightKeepsRelativeDays` picks the zone in which midnight is a minute away, and had never run between 16:00 and 24:00 UTC.
 
 **Symptom.** After a takeover across midnight, `'now'::date` failed with 22009. So did every cast of the text `now` in such a zone, in a query or a source's view.
 

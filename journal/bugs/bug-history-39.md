@@ -10,6 +10,6 @@
 
 For the mapping of a logical table, see bug-takeover-mapping.md.
 
-**Test.** `ViewRecoveryTest.takeoverReadsTheDefinitionOfTheSubmission`, which failed without the fix.
+**Test.** `RedefinedRelationTest.takeoverReadsTheDefinitionOfTheSubmission`, which failed without the fix.
 
 **Cost.** The log holds those definitions until an HTTP query ends.

@@ -12,6 +12,6 @@ those give 22007. So the same word in a text value stays. An independent test of
 The search reads each string's decoded value, so escapes and continued strings hide no word. The lexer does not decode `U&'...'`,
 so such a string with an escape fails with 40001 on a later day. For casts of a text value, see bug-clients-64.md.
 
-**Test.** `ViewRecoveryTest.takeoverAfterMidnightKeepsRelativeDays`, which failed without the fix, and `RelativeDaysTest`.
+**Test.** `MidnightTakeoverTest.takeoverAfterMidnightKeepsRelativeDays`, which failed without the fix, and `RelativeDaysTest`.
 
 **Cost.** One more analysis for each such word, only across midnight. Not measured.

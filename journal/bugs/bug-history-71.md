@@ -9,6 +9,6 @@
 **Fix.** The analysis of a takeover or restart also hides the tables of those names, available or not. The list now comes from the query's catalog, not from the configuration, and includes
 the names of row types and of the inputs of views with unqualified text. A first analysis hides no table, because a transaction may drop a saved view that a table hides.
 
-**Test.** `UnavailableRelationTest.tableThatWasAbsentAtTheSubmissionHidesNoRelation`, which was expected to fail, and `ViewRecoveryTest.takeoverRestoresEditedAndRemovedTables`.
+**Test.** `UnavailableRelationTest.tableThatWasAbsentAtTheSubmissionHidesNoRelation`, which was expected to fail, and `RedefinedRelationTest.takeoverRestoresEditedAndRemovedTables`.
 
 **Cost.** One more pass over each query's expressions. Not measured.

@@ -13,6 +13,6 @@ Renaming the node's own table for the stage would have blocked all analyses of i
 
 **Open.** A constant of that type, such as `'(1)'::name`, fails with 0A000, because another connection prints constants. From the code, the type is still `record` for a table with a built-in type's name, which it would hide in the stage, and for a view that the takeover recreates.
 
-**Test.** `ViewRecoveryTest.takeoverRestoresEditedAndRemovedTables` and `UnavailableRelationTest.restoredTableWithOtherColumnsKeepsItsRowType`. `restoredRelationKeepsItsRowTypeInEveryCase` is expected to fail.
+**Test.** `RedefinedRelationTest.takeoverRestoresEditedAndRemovedTables` and `UnavailableRelationTest.restoredTableWithOtherColumnsKeepsItsRowType`. `restoredRelationKeepsItsRowTypeInEveryCase` is expected to fail.
 
 **Cost.** A node of an earlier build refuses such a stage.

@@ -15,6 +15,6 @@ If one of its sources was removed or has another `url`, the query runs as if sub
 
 **Failed attempt.** The takeover's 40001 for that case failed `MixedConfigurationTest.queryWaitsUntilItsCoordinatorAndGatewayAgreeOnASourcesUrl`: a reload must not fail such queries.
 
-**Test.** `ViewRecoveryTest.restartReadsTheTableMappingOfTheSubmission`, and `CatalogServiceTest.restoresAnEditedEntryForAQueryThatSkipsAPartition`.
+**Test.** `EditedEntryTest.restartReadsTheTableMappingOfTheSubmission`, and `CatalogServiceTest.restoresAnEditedEntryForAQueryThatSkipsAPartition`.
 
 **Cost.** A restart after an edit waits for a refresh of the entry's sources, and has the limits of bug-history-72.md.

@@ -8,7 +8,7 @@
 
 **Fix.** Only a voter that does not have the upgraded log prefers a downgraded peer.
 
-**Test.** `LogRecoveryTest.upgradedMajorityElectsALeaderBesideADowngradedVoter` failed without the fix.
+**Test.** `LogUpgradeTest.upgradedMajorityElectsALeaderBesideADowngradedVoter` failed without the fix.
 
 **Cost.** None. The entries that only a has are lost, as after any rollback of one voter while the other holder is down.
 

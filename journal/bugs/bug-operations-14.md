@@ -8,6 +8,6 @@
 
 **Fix.** Such a log starts only once a majority of the configured voters is up and none knows more. If the others have a leader, it is moved aside. Gossiped versions of views and gateways are scoped by the log ID.
 
-**Test.** `LogRecoveryTest.discardsABackupFromWhenTheNodeWasTheOnlyVoter`.
+**Test.** `VoterChangeTest.discardsABackupFromWhenTheNodeWasTheOnlyVoter`.
 
 **Cost.** A single voter that restarts after new voters were listed waits for them.

@@ -10,7 +10,7 @@
 
 A leader whose voters differ from the configured ones ranks last if most configured voters are down or store another list. No node moves its log aside for such a leader.
 
-**Tests.** In `LogRecoveryTest`, `electsNoLeaderAmongTwoBackupsFromBeforeVotersWereAdded` and `keepsTheLogOfTheMajorityIfTwoBackupsWereUpgradedWithTheirOldConfiguration` failed without the fix. `replacesADeadLeaderWhileNewVotersHaveNotStarted` covers the exemption.
+**Tests.** In `RestoredVotersTest`, `electsNoLeaderAmongTwoBackupsFromBeforeVotersWereAdded` and `keepsTheLogOfTheMajorityIfTwoBackupsWereUpgradedWithTheirOldConfiguration` failed without the fix. `replacesADeadLeaderWhileNewVotersHaveNotStarted` covers the exemption.
 
 **Cost.** During a change of voters, a restarted node needs a majority of the new voters as well as of the old.
 

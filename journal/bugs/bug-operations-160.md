@@ -10,7 +10,7 @@
 
 **Limits.** The order of two logs relies on the wall clocks at their creation. If the later clock was set back before the earlier creation, the old cache still wins until its source is reached. So it mostly does if a development build before this fix created the old log, whose ID is random (operations-170, from an independent test of this fix). Logs of 0.2.0 held in that test.
 
-**Test.** `ReturningGatewayTest.keepsTheImportOfANewQueryLogBesideACacheOfTheOldLog` and `LogRecoveryTest.derivesTheIdOfANewLogFromItsCreationTime`, which failed without the fix.
+**Test.** `ReturningGatewayTest.keepsTheImportOfANewQueryLogBesideACacheOfTheOldLog` and `LogUpgradeTest.derivesTheIdOfANewLogFromItsCreationTime`, which failed without the fix.
 
 **Cost.** The IDs of two logs from the same millisecond differ only in 20 random bits.
 

@@ -8,4 +8,4 @@
 
 **Open.** No fix was tried. An election without the third voter would lose the acknowledged queries of a real downgrade.
 
-**Test.** `LogRecoveryTest.electsALeaderWithALateVoterOfALaterTermWhileAnUpgradedVoterIsDown` is marked `@IntermittentFailure`.
+**Test.** `LogUpgradeTest.electsALeaderWithALateVoterOfALaterTermWhileAnUpgradedVoterIsDown` is marked `@IntermittentFailure`.

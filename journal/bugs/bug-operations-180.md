@@ -8,4 +8,4 @@
 
 **Fix.** That check does not protect a log that has not started from a leader with the [same configured voters](bug-operations-190.md).
 
-**Test.** `LogRecoveryTest.replacesTheBackupOfAFormerOnlyVoterWhenTheRoleReturnsToIt` and `repairsADamagedVoterWhileNewVotersAreDown` failed without the fix. Both original cases hold.
+**Test.** `VoterChangeTest.replacesTheBackupOfAFormerOnlyVoterWhenTheRoleReturnsToIt` and `repairsADamagedVoterWhileNewVotersAreDown` failed without the fix. Both original cases hold.

@@ -8,4 +8,4 @@
 
 **Fix.** A log with a higher positive ID counts as newer. IDs increase with the creation time, within the limits in bug-operations-160.md.
 
-**Test.** `LogRecoveryTest.electsNoLeaderAmongTwoBackupsFromBeforeAResetWithMoreVoters` failed without the fix. The original case holds.
+**Test.** `RestoredVotersTest.electsNoLeaderAmongTwoBackupsFromBeforeAResetWithMoreVoters` failed without the fix. The original case holds.

@@ -10,4 +10,4 @@
 
 **Limit.** From the code, the log is still replaced if the former voter is elected with its old file and gets the current one while the other is down. That is the open case of bug-operations-150.md.
 
-**Test.** `LogRecoveryTest.keepsTheLogOfTheOnlyVoterBesideAFormerOneWithItsOldConfiguration` failed without the fix. Both original cases hold, as do those of bug-operations-180.md.
+**Test.** `VoterChangeTest.keepsTheLogOfTheOnlyVoterBesideAFormerOneWithItsOldConfiguration` failed without the fix. Both original cases hold, as do those of bug-operations-180.md.

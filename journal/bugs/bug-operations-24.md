@@ -10,6 +10,6 @@
 
 If one edit replaced every voter by a new machine, and those started while all old nodes were down, they still founded a log. They cannot tell that from a new cluster whose non-voters are down, so founding now waits for every listed node. An edit that also deletes all old nodes describes another cluster.
 
-**Test.** `LogRecoveryTest.foundsNoSecondLogWhenTheOnlyVoterRoleMovesToANodeThatStartsFirst` and `keepsAQueryIfEveryVoterIsReplacedInOneEdit`.
+**Test.** `VoterChangeTest.foundsNoSecondLogWhenTheOnlyVoterRoleMovesToANodeThatStartsFirst` and `keepsAQueryIfEveryVoterIsReplacedInOneEdit`.
 
 **Cost.** Non-voters have a `query-log/` too. A first start, or a reset, needs the non-voters as well. Setting a missing voter's `voter: false` no longer suffices, because that is exactly the file of the faulty edit; its entry must be deleted.

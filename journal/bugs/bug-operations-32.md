@@ -8,6 +8,6 @@
 
 **Fix.** It clears both.
 
-**Test.** `LogRecoveryTest.foundsNoSecondLogWhenTheOnlyVoterRoleMovesToANodeThatStartsFirst`.
+**Test.** `VoterChangeTest.foundsNoSecondLogWhenTheOnlyVoterRoleMovesToANodeThatStartsFirst`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 
 A granted view that is deleted from the configuration still gives 42501 after a takeover: the grant then covers nothing.
 
-**Test.** `ViewRecoveryTest.takeoverReadsTheDefinitionOfTheSubmission`, whose two new cases failed without the fixes.
+**Test.** `RedefinedRelationTest.takeoverReadsTheDefinitionOfTheSubmission`, whose two new cases failed without the fixes.
 
 **Cost.** Such an analysis briefly locks the node's empty table. Not measured.

@@ -13,6 +13,6 @@
 
 **Limit.** An uncommitted entry of a later term still looked like a downgrade (bug-operations-lead-uncommitted-term.md). Comparing the voters' current terms instead would miss a downgrade after a failed election.
 
-**Test.** `LogRecoveryTest.keepsTheUpgradedLogOfAVoterThatWasATermBehindAtTheUpgrade`, and the second case of `keepsTheQueriesOfADowngradeThatOneVoterMissed`. Both failed without the fix.
+**Test.** `LogUpgradeTest.keepsTheUpgradedLogOfAVoterThatWasATermBehindAtTheUpgrade`, and the second case of `keepsTheQueriesOfADowngradeThatOneVoterMissed`. Both failed without the fix.
 
 **Cost.** One more field in Raft's messages.

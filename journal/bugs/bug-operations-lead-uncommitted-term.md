@@ -10,7 +10,7 @@
 
 **Limits.** With a term between the two, the files do not decide the case while the third voter is down or empty, so there is no quorum then. A downgrade that ran only in such a term is lost if one of its voters is restored again. A log that an earlier build upgraded has no `upgrade-term`, and keeps the old rule.
 
-**Test.** `LogRecoveryTest.keepsTheUpgradedLogIfALateVoterHasAnUncommittedEntryOfALaterTerm` failed without the fix. `keepsTheQueriesOfADowngradeIfOneDowngradedVoterIsRestoredAgain` covers the other side. `keepsTheQueriesOfADowngradeBelowTheUpgradeTermIfOneVoterIsRestoredAgain` shows the lost downgrade, and is expected to fail.
+**Test.** `LogUpgradeTest.keepsTheUpgradedLogIfALateVoterHasAnUncommittedEntryOfALaterTerm` failed without the fix. `keepsTheQueriesOfADowngradeIfOneDowngradedVoterIsRestoredAgain` covers the other side. `keepsTheQueriesOfADowngradeBelowTheUpgradeTermIfOneVoterIsRestoredAgain` shows the lost downgrade, and is expected to fail.
 
 **Cost.** One more file, and a field in Raft's messages and the status.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Dead voters are removed first.
 
-**Test.** `LogRecoveryTest.removesALiveAndADeadVoterInOneEdit`.
+**Test.** `VoterChangeTest.removesALiveAndADeadVoterInOneEdit`.
 
 **Cost.** None expected; not measured.

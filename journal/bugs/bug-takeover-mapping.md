@@ -12,6 +12,6 @@ Failing every such query would have been shorter, but would fail queries that ca
 
 **Limits.** The old entry is read in new snapshots, so rows that have left its tables since are missing, as for a query that waited in a queue. From the code, a query that restarts on its first coordinator, after DDL or a new `url`, uses the current entry, and so does one that an earlier build saved.
 
-**Test.** `ViewRecoveryTest.takeoverReadsTheTableMappingOfTheSubmission`, which was expected to fail, and `takeoverRestoresEditedAndRemovedTables`.
+**Test.** `RedefinedRelationTest.takeoverReadsTheTableMappingOfTheSubmission`, which was expected to fail, and `takeoverRestoresEditedAndRemovedTables`.
 
 **Cost.** An unfinished HTTP query's log entry grows with its tables' partitions. Not measured.

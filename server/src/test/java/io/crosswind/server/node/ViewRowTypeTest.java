@@ -59,7 +59,7 @@ class ViewRowTypeTest {
     cluster = TestCluster.startSecuredWithConfig(text -> text);
     cluster.runCommand(TestCluster.PASSWORD, "add-user", "ana", "--grant", "sales.gated");
     gate = cluster.getSource().openConnection("sales");
-    ViewRecoveryTest.createGatedView(gate);
+    RecoveryFixtures.createGatedView(gate);
     gate.executeScript("SELECT pg_advisory_unlock(42)");
     TestPostgres.waitUntil(() -> runScript("ana", "TABLE sales.gated").equals("[10]"));
   }
@@ -187,7 +187,7 @@ class ViewRowTypeTest {
         Connection connection = nodes.connect(0, "root");
         Statement statement = connection.createStatement();
         PostgresConnection takeoverGate = nodes.getSource().openConnection("sales")) {
-      ViewRecoveryTest.createGatedView(takeoverGate);
+      RecoveryFixtures.createGatedView(takeoverGate);
       TestPostgres.waitUntil(() -> coordinator.getPath("/v1/tables").body().contains("gated"));
       statement.execute(CREATE_SQL);
       Map<String, ApiClient.Response> submissions = new LinkedHashMap<>();
@@ -226,7 +226,7 @@ class ViewRowTypeTest {
         Connection connection = nodes.connect(0, "root");
         Statement statement = connection.createStatement();
         PostgresConnection sourceGate = nodes.getSource().openConnection("sales")) {
-      ViewRecoveryTest.createGatedView(sourceGate);
+      RecoveryFixtures.createGatedView(sourceGate);
       TestPostgres.waitUntil(() -> client.getPath("/v1/tables").body().contains("gated"));
       statement.execute(CREATE_SQL);
       ApiClient.Response submission =

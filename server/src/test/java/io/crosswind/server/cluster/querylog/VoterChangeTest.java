@@ -1,0 +1,232 @@
+package io.crosswind.server.cluster.querylog;
+
+import static io.crosswind.server.cluster.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.crosswind.server.cluster.ClusterTest;
+import io.crosswind.server.cluster.TestCluster;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.ConfigLoader;
+import io.crosswind.server.config.TestConfigs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes of the configured voters while some are down or outdated. */
+class VoterChangeTest extends LogRecoveryFixture {
+  @Test
+  void discardsABackupFromWhenTheNodeWasTheOnlyVoter() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 3, "sources: []");
+    cluster =
+        new TestCluster(directory, ClusterTest.selectNodes(config, config.nodes().subList(0, 1)));
+    createBackups("n0");
+    cluster.updateConfig(config);
+    startNodes("n1", "n2");
+    saveOnAllVoters("acknowledged");
+    stopNodes(VOTERS);
+    restoreBackups("n0");
+
+    startNodes("n0");
+    assertNoLeader("n0");
+    startNodes("n1", "n2");
+    assertSaved("acknowledged", VOTERS);
+    saveOnAllVoters("later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formsAQuorumWithAVoterThatMissedAChangeOfVoters(boolean isBeingRemoved) throws IOException {
+    ClusterConfig config = startThreeOfFiveVoters();
+    stopNodes("n2");
+    cluster.updateConfig(ClusterTest.selectNodes(config, config.nodes().subList(0, 4)));
+    startNodes("n3");
+    waitUntil(
+        () -> getMembership("n3").findStatus("n3").orElseThrow().role().activeVoters().size() == 4);
+    saveQuery("n0", "acknowledged", "SELECT 1");
+    stopNodes("n0", "n1", "n3");
+    if (isBeingRemoved) {
+      Path file = directory.resolve("crosswind.yaml");
+      ClusterConfig edited =
+          ConfigLoader.loadConfig(
+              Files.writeString(
+                  file, Files.readString(file).replaceFirst("(n2.*)true", "$1false")));
+      cluster.updateConfig(ClusterTest.selectNodes(edited, edited.nodes().subList(0, 4)));
+    }
+
+    startNodes("n0", "n1", "n2");
+
+    assertSaved("acknowledged", VOTERS);
+    saveQuery("n2", "later", "SELECT 1");
+  }
+
+  @Test
+  void replacesADeadLeaderWhileNewVotersHaveNotStarted() throws IOException {
+    ClusterConfig config = startThreeOfFiveVoters();
+    cluster.updateConfig(config);
+    String leader =
+        await()
+            .atMost(TIMEOUT)
+            .until(getMembership("n0")::findLeader, Optional::isPresent)
+            .orElseThrow();
+    String[] followers =
+        Stream.of(VOTERS).filter(node -> !node.equals(leader)).toArray(String[]::new);
+
+    stopNodes(leader);
+    saveQuery(followers[0], "after failover", "SELECT 1");
+    assertSaved("first", followers);
+  }
+
+  @Test
+  void foundsNoSecondLogWhenTheOnlyVoterRoleMovesToANodeThatStartsFirst() throws IOException {
+    TestConfigs.createConfig(directory, 2, ", voter: true", "sources: []");
+    Path file = directory.resolve("crosswind.yaml");
+    String text = Files.readString(file);
+    cluster =
+        new TestCluster(
+            directory,
+            ConfigLoader.loadConfig(
+                Files.writeString(file, text.replaceFirst("(n1.*)true", "$1false"))));
+    saveQuery("n0", "acknowledged", "SELECT 1");
+    waitUntil(() -> Files.exists(directory.resolve("n1", "query-log", "incomplete")));
+    stopNodes("n0", "n1");
+    cluster.updateConfig(
+        ConfigLoader.loadConfig(
+            Files.writeString(file, text.replaceFirst("(n0.*)true", "$1false"))));
+
+    startNodes("n1");
+    assertNoLeader("n1");
+    startNodes("n0");
+    waitUntil(() -> listFiles("n0", "log_.*").isEmpty());
+    assertSaved("acknowledged", "n0", "n1");
+    waitUntil(() -> cluster.getNode("n0").cluster().countLocalQueries() == 0);
+  }
+
+  @Test
+  void replacesTheBackupOfAFormerOnlyVoterWhenTheRoleReturnsToIt() throws IOException {
+    TestConfigs.createConfig(directory, 2, ", voter: true", "sources: []");
+    Path file = directory.resolve("crosswind.yaml");
+    String text = Files.readString(file);
+    ClusterConfig firstConfig =
+        ConfigLoader.loadConfig(
+            Files.writeString(file, text.replaceFirst("(n1.*)true", "$1false")));
+    cluster = new TestCluster(directory, firstConfig);
+    saveQuery("n0", "first", "SELECT 1");
+    stopNodes("n0");
+    createBackups("n0");
+    startNodes("n0");
+    cluster.updateConfig(
+        ConfigLoader.loadConfig(
+            Files.writeString(file, text.replaceFirst("(n0.*)true", "$1false"))));
+    waitUntil(() -> listFiles("n0", "log_.*").isEmpty());
+    saveQuery("n1", "acknowledged", "SELECT 1");
+    stopNodes("n0");
+    restoreBackups("n0");
+
+    cluster.updateConfig(firstConfig);
+    startNodes("n0");
+    waitForVoters("n0");
+    assertSaved("acknowledged", "n0");
+  }
+
+  @Test
+  void keepsTheLogOfTheOnlyVoterBesideAFormerOneWithItsOldConfiguration() throws IOException {
+    TestConfigs.createConfig(directory, 2, ", voter: true", "sources: []");
+    Path file = directory.resolve("crosswind.yaml");
+    String text = Files.readString(file);
+    ClusterConfig firstConfig =
+        ConfigLoader.loadConfig(
+            Files.writeString(file, text.replaceFirst("(n1.*)true", "$1false")));
+    ClusterConfig secondConfig =
+        ConfigLoader.loadConfig(
+            Files.writeString(file, text.replaceFirst("(n0.*)true", "$1false")));
+    cluster = new TestCluster(directory, firstConfig);
+    saveQuery("n0", "first", "SELECT 1");
+    stopNodes("n0");
+    createBackups("n0");
+    startNodes("n0");
+    cluster.updateConfig(secondConfig);
+    waitUntil(() -> listFiles("n0", "log_.*").isEmpty());
+    saveQuery("n1", "acknowledged", "SELECT 1");
+    stopNodes("n0", "n1");
+    restoreBackups("n0");
+    cluster.updateConfig(firstConfig);
+    startNodes("n0");
+    waitUntil(() -> getMembership("n0").findLeader().isPresent());
+
+    cluster.startNodeWithConfig("n1", secondConfig);
+    await()
+        .during(Duration.ofSeconds(10))
+        .atMost(Duration.ofSeconds(20))
+        .until(() -> Files.notExists(directory.resolve("n1", "query-log.damaged")));
+    stopNodes("n0");
+    assertSaved("acknowledged", "n1");
+  }
+
+  @Test
+  void promotedNodeIsCopyingTheLogUntilItCountsAsAVoter() throws IOException {
+    ClusterConfig promoted = TestConfigs.createConfig(directory, 2, ", voter: true", "sources: []");
+    Path file = directory.resolve("crosswind.yaml");
+    String text = Files.readString(file).replaceFirst("(n1.*)true", "$1false");
+    cluster = new TestCluster(directory, ConfigLoader.loadConfig(Files.writeString(file, text)));
+    assertThat(getMembership("n1").isCopyingLog()).isFalse();
+
+    cluster.getNode("n1").cluster().updateConfig(promoted);
+    assertThat(getMembership("n1").isCopyingLog()).isTrue();
+
+    cluster.updateConfig(promoted);
+    waitUntil(() -> !getMembership("n1").isCopyingLog());
+    assertThat(getMembership("n1").findStatus("n0").orElseThrow().role().activeVoters())
+        .contains("n1");
+  }
+
+  @Test
+  void keepsAQueryIfEveryVoterIsReplacedInOneEdit() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 2, ", voter: true", "sources: []");
+    cluster =
+        new TestCluster(directory, ClusterTest.selectNodes(config, config.nodes().subList(0, 1)));
+    saveQuery("n0", "acknowledged", "SELECT 1");
+    stopNodes("n0");
+    Path file = directory.resolve("crosswind.yaml");
+    cluster.updateConfig(
+        ConfigLoader.loadConfig(
+            Files.writeString(file, Files.readString(file).replaceFirst("(n0.*)true", "$1false"))));
+
+    startNodes("n1");
+    assertNoLeader("n1");
+    assertThat(cluster.getLog("n1").describeQuorum()).contains("every other node; missing: [n0]");
+    startNodes("n0");
+    waitUntil(() -> listFiles("n0", "log_.*").isEmpty());
+    assertSaved("acknowledged", "n0", "n1");
+  }
+
+  @Test
+  void removesALiveAndADeadVoterInOneEdit() throws IOException {
+    cluster =
+        new TestCluster(
+            directory, TestConfigs.createConfig(directory, 3, ", voter: true", "sources: []"));
+    saveOnAllVoters("acknowledged");
+    stopNodes("n2");
+    Path file = directory.resolve("crosswind.yaml");
+    cluster.updateConfig(
+        ConfigLoader.loadConfig(
+            Files.writeString(
+                file, Files.readString(file).replaceAll("(n[12].*)true", "$1false"))));
+
+    waitUntil(() ->
+        getMembership("n0")
+            .findStatus("n0")
+            .orElseThrow()
+            .role()
+            .activeVoters()
+            .equals(Set.of("n0")));
+    assertSaved("acknowledged", "n0", "n1");
+  }
+}
