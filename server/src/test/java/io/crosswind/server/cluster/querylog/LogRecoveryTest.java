@@ -91,6 +91,9 @@ class LogRecoveryTest extends LogRecoveryFixture {
                     .activeVoters()
                     .equals(voters)));
     stopNodes("n0", "n1");
+    // If n3 was elected when n1 was removed, n2 could follow it without another election.
+    assertThatNoException()
+        .isThrownBy(() -> waitUntil(() -> getMembership("n3").findLeader().isEmpty()));
 
     startNodes("n2");
 
