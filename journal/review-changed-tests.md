@@ -4,7 +4,7 @@ A reviewer who wrote none of these changes read each hunk of `git diff adb705f5`
 
 | File | Verdict |
 |---|---|
-| `ClusterTest` | The delivery journal's test went with the journal. `StageFailureTest.answerIsCompleteOnlyOnceTheLogHasItsOutcome` asserts the stronger rule that replaced it. |
+| `ClusterTest` | The delivery journal's test went with the journal. `StageFailureTest.answerAfterTheQuorumHasDrainedIsCompleteOnlyOnceTheLogHasItsOutcome` asserts the stronger rule that replaced it. |
 | `NodeFaults` | As strict. The faults are the same, and a node that crashes by itself still stays down. |
 | `released.proto`, `WireSchemaTest` | **Weaker by design.** A new protocol version may change messages that are not stored, so the upgrade from 0.2.0 cannot roll. Recording a schema no longer skips the comparison. |
 | `CaseFleet`, `TestPostgres` | Fixtures that only gained sources and settings. |

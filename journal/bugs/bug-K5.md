@@ -10,7 +10,9 @@ window.
 **Fix.** The end of the result waits for the commit, and is an error if the log has another outcome. The reverse remains possible,
 as in PostgreSQL: a client that loses its connection may have a `succeeded` ID.
 
-**Test.** `StageFailureTest.answerIsCompleteOnlyOnceTheLogHasItsOutcome`.
+**Test.** `StageFailureTest.answerAfterTheQuorumHasDrainedIsCompleteOnlyOnceTheLogHasItsOutcome`.
 
 **Cost.** Each SQL query ends one commit later, which is a round trip to the leader and from there to a second voter. Without a
 quorum it waits up to its timeout. Not measured.
+
+**Later.** Most answers now wait for a mark that overlaps execution instead; see [the final commit](../cluster-finishing-record.md).

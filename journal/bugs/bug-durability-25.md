@@ -8,6 +8,6 @@
 
 **Fix.** The estimate includes the final commit, and the notice's `actual_ms` is measured after it. A report cannot measure its own commit, so it adds the minimum round trips to the leader and from there to a majority. It therefore omits syncs and any wait for a quorum. Amending it afterwards would change a final report.
 
-**Test.** `OpenClusterBugsTest.actualTimeIncludesTheFinalCommit`, `EstimateCalibratorTest.includesTheFinalCommit`.
+**Test.** `OpenClusterBugsTest.actualTimeIncludesAWaitForTheFinalCommit`, `EstimateCalibratorTest.onlyAStoredQueryIncludesASecondCommit`.
 
 **Cost.** A notice and its report can differ.

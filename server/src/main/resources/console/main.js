@@ -49,7 +49,7 @@ function renderQueries() {
           query.user,
           createHtml("span", { class: query.state }, query.state),
           createOptionalCell(formatDuration(query.estimated_ms)),
-          formatDuration(query.elapsed_ms),
+          formatDuration(query.state === "unknown" ? null : query.elapsed_ms),
           createOptionalCell(formatCount(query.row_count)),
           createOptionalCell(query.plan_switches),
           createHtml("td", { class: "code" }, query.sql.slice(0, 300)),

@@ -21,6 +21,7 @@ public final class SqlState {
   public static final String INVALID_SAVEPOINT_SPECIFICATION = "3B001";
   public static final String INVALID_CATALOG_NAME = "3D000";
   public static final String SERIALIZATION_FAILURE = "40001";
+  public static final String STATEMENT_COMPLETION_UNKNOWN = "40003";
   public static final String INSUFFICIENT_PRIVILEGE = "42501";
   public static final String SYNTAX_ERROR = "42601";
   public static final String UNDEFINED_COLUMN = "42703";

@@ -64,17 +64,16 @@ public final class EstimateCalibrator {
     startSecondsByQuery.put(estimate, nowSeconds);
   }
 
-  /**
-   * A streamed result ends with a second commit, and a stored one with a copy of about that time.
-   */
+  /** A stored result ends with a copy that takes about as long as a commit. */
   public QueryEstimate estimateQuery(
-      double nowSeconds, Prediction prediction, double elapsedSeconds) {
+      double nowSeconds, Prediction prediction, double elapsedSeconds, boolean isStored) {
     while (!startSecondsByQuery.isEmpty()
         && nowSeconds - startSecondsByQuery.firstEntry().getValue() > RECENT_SECONDS) {
       startSecondsByQuery.pollFirstEntry();
     }
     double commit = commitSeconds.computeQuantile(0.5, 0);
-    double modelSeconds = Math.max(prediction.seconds(), commit) + commit + MIN_MODEL_SECONDS;
+    double modelSeconds =
+        Math.max(prediction.seconds(), commit) + (isStored ? commit : 0) + MIN_MODEL_SECONDS;
     int concurrencyLevel = computeConcurrencyLevel();
     SampleWindow logErrors = getLogErrors(concurrencyLevel, modelSeconds);
     double weight = logErrors.getSampleCount() / (logErrors.getSampleCount() + PRIOR_SAMPLE_COUNT);

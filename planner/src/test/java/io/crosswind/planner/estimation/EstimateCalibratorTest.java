@@ -33,17 +33,17 @@ class EstimateCalibratorTest {
   @Test
   void ignoresSamplesWhileQueriesWaitForAdmission() {
     var newCalibrator = new EstimateCalibrator();
-    QueryEstimate estimate = newCalibrator.estimateQuery(0, PREDICTION, 0);
+    QueryEstimate estimate = newCalibrator.estimateQuery(0, PREDICTION, 0, true);
     newCalibrator.addDeferredQueries(196);
     for (int index = 0; index < 4; index++) {
       newCalibrator.recordCommit(1.2);
       newCalibrator.recordQuery(estimate, 2);
     }
     newCalibrator.addDeferredQueries(-196);
-    assertThat(newCalibrator.estimateQuery(0, PREDICTION, 0)).isEqualTo(estimate);
+    assertThat(newCalibrator.estimateQuery(0, PREDICTION, 0, true)).isEqualTo(estimate);
 
     newCalibrator.recordQuery(estimate, 2);
-    assertThat(newCalibrator.estimateQuery(0, PREDICTION, 0).seconds())
+    assertThat(newCalibrator.estimateQuery(0, PREDICTION, 0, true).seconds())
         .isGreaterThan(estimate.seconds());
   }
 
@@ -56,7 +56,7 @@ class EstimateCalibratorTest {
   @Test
   void keepsOverheadOfShortQueriesOutOfLongOnes() {
     var longPrediction = new Prediction(20, 22, 0, 20, Map.of());
-    assertThat(calibrator.estimateQuery(nowSeconds, longPrediction, 0).seconds())
+    assertThat(calibrator.estimateQuery(nowSeconds, longPrediction, 0, true).seconds())
         .isCloseTo(20, withinPercentage(1));
   }
 
@@ -64,16 +64,18 @@ class EstimateCalibratorTest {
   void ignoresTimeOfFirstCommit() {
     var newCalibrator = new EstimateCalibrator();
     newCalibrator.recordCommit(1.1);
-    assertThat(newCalibrator.estimateQuery(0, PREDICTION, 0).seconds()).isLessThan(0.25);
+    assertThat(newCalibrator.estimateQuery(0, PREDICTION, 0, true).seconds()).isLessThan(0.25);
   }
 
   @Test
-  void includesTheFinalCommit() {
+  void onlyAStoredQueryIncludesASecondCommit() {
     var newCalibrator = new EstimateCalibrator();
     newCalibrator.recordCommit(0.18);
     newCalibrator.recordCommit(0.18);
-    assertThat(newCalibrator.estimateQuery(0, PREDICTION, 0).seconds())
+    assertThat(newCalibrator.estimateQuery(0, PREDICTION, 0, true).seconds())
         .isCloseTo(0.38, withinPercentage(2));
+    assertThat(newCalibrator.estimateQuery(0, PREDICTION, 0, false).seconds())
+        .isCloseTo(0.2, withinPercentage(2));
   }
 
   @Test
@@ -99,7 +101,8 @@ class EstimateCalibratorTest {
   /** Each query has its own planning time, as real ones do. */
   private QueryEstimate startQuery() {
     nowSeconds += 0.005;
-    QueryEstimate estimate = calibrator.estimateQuery(nowSeconds, PREDICTION, nowSeconds * 1e-6);
+    QueryEstimate estimate =
+        calibrator.estimateQuery(nowSeconds, PREDICTION, nowSeconds * 1e-6, true);
     calibrator.recordStart(nowSeconds, estimate);
     return estimate;
   }

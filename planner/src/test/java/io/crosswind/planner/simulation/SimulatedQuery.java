@@ -80,7 +80,7 @@ final class SimulatedQuery {
     ClusterCostModel model = node.getCostModel();
     plan = planSpace.choosePlan(model, ExecutionProgress.NOT_STARTED, cluster.getRandom());
     Prediction prediction = model.predictPlan(plan, ExecutionProgress.NOT_STARTED);
-    estimate = node.getCalibrator().estimateQuery(startSeconds, prediction, 0);
+    estimate = node.getCalibrator().estimateQuery(startSeconds, prediction, 0, false);
     node.getCalibrator().recordStart(startSeconds, estimate);
     replanner = new Replanner(planSpace, cluster.getRandom(), false);
     replanner.getSchedule().expectRemainder(prediction, 0);

@@ -58,6 +58,7 @@ public final class Node implements AutoCloseable {
 
   private final Closer closer = Closer.create();
   private final ReplicatedResultStore resultStore;
+  private final TcpExchange exchange;
   private final Cluster cluster;
   private final SourceGateway gateway;
   private final CatalogService catalogService;
@@ -94,7 +95,7 @@ public final class Node implements AutoCloseable {
                 scratchBytes,
                 initialConfig.postgres().timeZone()));
     closer.register(localDatabase::close);
-    var exchange = new TcpExchange(initialConfig, nodeId);
+    exchange = new TcpExchange(initialConfig, nodeId);
     closer.register(exchange::close);
     cluster = new Cluster(initialConfig, nodeId, dataDirectory, exchange);
     closer.register(cluster::close);
@@ -231,6 +232,11 @@ public final class Node implements AutoCloseable {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  @VisibleForTesting
+  TcpExchange getExchange() {
+    return exchange;
   }
 
   @VisibleForTesting

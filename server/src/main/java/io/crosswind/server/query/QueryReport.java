@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Everything that is reported about a query.
  *
- * @param actualMs from submission to the last row; null until the state is final
+ * @param actualMs from submission to the last row; null until the state is final, and if it is
+ *     unknown
  * @param sourceMs the time that its statements ran at sources, in sum
  * @param skippedSources the unreachable sources whose partitions are missing from the result
  * @param remainingMs the current prediction; null unless it comes from a running attempt, so it is

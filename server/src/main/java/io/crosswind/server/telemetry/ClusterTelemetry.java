@@ -222,7 +222,8 @@ public final class ClusterTelemetry implements Telemetry, AutoCloseable {
   public synchronized QueryEstimate estimateQuery(
       Plan plan, Prediction prediction, double elapsedSeconds, boolean isStored) {
     tickTimer.recordActivity();
-    return calibrator.estimateQuery(MonotonicClock.readSeconds(), prediction, elapsedSeconds);
+    return calibrator.estimateQuery(
+        MonotonicClock.readSeconds(), prediction, elapsedSeconds, isStored);
   }
 
   @Override

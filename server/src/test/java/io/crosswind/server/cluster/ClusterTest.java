@@ -230,7 +230,7 @@ public class ClusterTest {
       List.of("n1", "n2").forEach(cluster::startNode);
       cluster.awaitQuorum();
 
-      assertThat(cluster.getLog("n2").listRecentReports(null, 20_000)).hasSize(11_000);
+      assertThat(cluster.getLog("n2").listRecentReports(null, 20_000).reports()).hasSize(11_000);
     }
   }
 

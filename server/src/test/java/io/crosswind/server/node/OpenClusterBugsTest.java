@@ -168,7 +168,7 @@ class OpenClusterBugsTest {
   }
 
   @Test
-  void actualTimeIncludesTheFinalCommit() throws Exception {
+  void actualTimeIncludesAWaitForTheFinalCommit() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(2);
         Connection connection = cluster.connect(0, "root");
         Statement statement = connection.createStatement()) {

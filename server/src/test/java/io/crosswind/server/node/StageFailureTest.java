@@ -127,7 +127,7 @@ class StageFailureTest {
   }
 
   @Test
-  void answerIsCompleteOnlyOnceTheLogHasItsOutcome() throws Exception {
+  void answerAfterTheQuorumHasDrainedIsCompleteOnlyOnceTheLogHasItsOutcome() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(2);
         PostgresConnection gate = cluster.getSource().openConnection("crm")) {
       gate.executeScript(GATE_SQL);

@@ -201,6 +201,11 @@ public final class TestCluster implements AutoCloseable {
     runningNodes.remove(nodeIndex).close();
   }
 
+  /** Closes the node's connections to other nodes, to which it then appears to have crashed. */
+  void disconnectNode(int nodeIndex) {
+    runningNodes.get(nodeIndex).getExchange().close();
+  }
+
   /** Like {@link #stopNode}, for a node whose queries are blocked and would outlast any drain. */
   void stopBusyNode(int nodeIndex) {
     runningNodes.remove(nodeIndex).close(SHORT_DRAIN_TIMEOUT);

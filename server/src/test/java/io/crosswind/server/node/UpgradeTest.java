@@ -489,7 +489,8 @@ class UpgradeTest {
                 List.of(),
                 0))
         .join();
-    log.finishQuery(copy.apply(QueryState.SUCCEEDED), List.of(), query.inlineResult()).join();
+    log.finishQuery(copy.apply(QueryState.SUCCEEDED), List.of(), query.inlineResult(), false)
+        .join();
     return copyId;
   }
 

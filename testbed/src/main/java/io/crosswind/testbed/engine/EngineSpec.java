@@ -20,7 +20,7 @@ import java.util.TreeMap;
 /** An engine to start, written as {@code KIND[:KEY=VALUE]...}; {@link #SYNTAX} lists the forms. */
 public record EngineSpec(String kind, Map<String, String> options) {
   public static final String SYNTAX =
-      "regional, central or single_node, each with optional :home=CHECKOUT, :secure=true, :oracle=true, :live_costs=false and"
+      "regional, near_quorum, central or single_node, each with optional :home=CHECKOUT, :secure=true, :oracle=true, :live_costs=false and"
           + " :reoptimization=false; trino:home=DIRECTORY with optional catalog properties as :KEY=VALUE; postgres_fdw. Each accepts :name=LABEL";
 
   private static final Set<String> CROSSWIND_KEYS =
@@ -28,6 +28,7 @@ public record EngineSpec(String kind, Map<String, String> options) {
   private static final Map<String, Set<String>> KEYS_BY_KIND =
       Map.of(
           "regional", CROSSWIND_KEYS,
+          "near_quorum", CROSSWIND_KEYS,
           "central", CROSSWIND_KEYS,
           "single_node", CROSSWIND_KEYS,
           "postgres_fdw", Set.of("name"));

@@ -1,5 +1,6 @@
 package io.crosswind.testbed.faults;
 
+import io.crosswind.testbed.wan.Site;
 import java.util.EnumSet;
 
 /** The kinds of fault. */
@@ -72,6 +73,32 @@ enum Fault {
   /** Returns whether this fault affects the processes, disk or clock of one node. */
   boolean isNodeLocal() {
     return scope == Scope.ONE_NODE && !needsWan();
+  }
+
+  /**
+   * Returns whether this fault, injected at {@code target} and {@code peer}, kills or stalls the
+   * node at {@code site}, or keeps its messages from another node. A drain is no failure.
+   */
+  boolean failsNode(Site site, Site target, Site peer) {
+    return switch (this) {
+      case KILL_ALL_NODES -> true;
+      case KILL_NODE,
+          PAUSE_NODE,
+          ISOLATE_NODE,
+          DROP_OUTGOING,
+          DROP_INCOMING,
+          EMPTY_DISK,
+          OLD_DISK,
+          CORRUPT_LOG,
+          HUNG_DISK,
+          CLOCK_SKEW ->
+          site.equals(target);
+      case SPLIT_PAIR -> site.equals(target) || site.equals(peer);
+      case PARTITION_REGION -> site.region().equals(target.region());
+      case LOSSY_LINK ->
+          site.region().equals(target.region()) || site.region().equals(peer.region());
+      default -> false;
+    };
   }
 
   boolean losesDisk() {

@@ -2,16 +2,19 @@ package io.crosswind.testbed.faults;
 
 import static com.google.common.util.concurrent.Uninterruptibles.awaitUninterruptibly;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Range;
 import io.crosswind.testbed.fleet.CrosswindNode;
 import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.process.Parallel;
+import io.crosswind.testbed.wan.Site;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
@@ -34,6 +37,7 @@ final class FaultInjector {
       Fault fault,
       String target,
       TargetRole role,
+      Set<String> failedNodeIds,
       Runnable preparation,
       Consumer<Duration> action) {}
 
@@ -118,6 +122,7 @@ final class FaultInjector {
                   fault,
                   server.getName(),
                   TargetRole.ANY,
+                  Set.of(),
                   () -> {},
                   hold -> sourceFaults.injectFault(fault, server, hold, faultRandom)));
     }
@@ -131,18 +136,29 @@ final class FaultInjector {
           CrosswindNode node = target.node();
           if (fault == Fault.OLD_DISK) {
             FaultTimeline.Entry restart =
-                beginFault(Fault.KILL_NODE, node.getId(), TargetRole.ANY, Duration.ZERO);
+                beginFault(
+                    Fault.KILL_NODE,
+                    node.getId(),
+                    TargetRole.ANY,
+                    Set.of(node.getId()),
+                    Duration.ZERO);
             nodeFaults.copyDisk(node);
             restart.markEnded();
           }
+          Site peer = networkFaults.drawPeer(fault, node.getSite(), faultRandom);
           return new PlannedFault(
               fault,
               node.getId(),
               target.role(),
+              fleet.getNodes().stream()
+                  .filter(each -> fault.failsNode(each.getSite(), node.getSite(), peer))
+                  .map(CrosswindNode::getId)
+                  .collect(toSet()),
               () -> targeting.loadTarget(target),
               hold -> {
                 if (fault.needsWan()) {
-                  Runnable undo = networkFaults.applyFault(fault, node.getSite(), faultRandom);
+                  Runnable undo =
+                      networkFaults.applyFault(fault, node.getSite(), peer, faultRandom);
                   sleepUninterruptibly(hold);
                   undo.run();
                 } else {
@@ -166,17 +182,19 @@ final class FaultInjector {
       // The round's faults of single nodes begin first, because they need running processes.
       awaitUninterruptibly(pendingNodeFaults);
     }
-    FaultTimeline.Entry entry = beginFault(planned.fault(), planned.target(), planned.role(), hold);
+    FaultTimeline.Entry entry =
+        beginFault(
+            planned.fault(), planned.target(), planned.role(), planned.failedNodeIds(), hold);
     planned.action().accept(hold);
     entry.markEnded();
     log.recordEvent(planned.fault().name(), "undone", planned.target());
   }
 
   private FaultTimeline.Entry beginFault(
-      Fault fault, String target, TargetRole role, Duration hold) {
+      Fault fault, String target, TargetRole role, Set<String> failedNodeIds, Duration hold) {
     log.printEvent(
         fault.name(), "on %s (%s)".formatted(target, role), "for " + hold.toMillis() + " ms");
-    return timeline.beginFault(fault, target, role);
+    return timeline.beginFault(fault, target, role, failedNodeIds);
   }
 
   private <T> Optional<T> drawFree(List<T> items, Predicate<T> isTaken) {

@@ -119,6 +119,7 @@ final class FaultRun implements AutoCloseable {
       auditAllQueries();
     }
     writerClients.forEach(BackgroundClient::close);
+    histories.forEach(history -> history.checkUnknownOutcome(timeline));
     histories.forEach(new SnapshotChecker(writers)::checkSnapshots);
     return new FaultSummary(histories, timeline.getEntries(), log.getViolations());
   }

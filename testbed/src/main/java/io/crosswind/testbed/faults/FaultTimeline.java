@@ -10,8 +10,17 @@ import java.util.stream.IntStream;
 
 /** When each fault began and ended. Some promises have limits that depend on it. */
 final class FaultTimeline {
-  /** One fault. It ends when it has been undone. */
-  record Entry(Fault fault, String target, TargetRole role, long startNanos, AtomicLong endNanos) {
+  /**
+   * One fault. It ends when it has been undone. See {@link Fault#failsNode} for {@code
+   * failedNodeIds}.
+   */
+  record Entry(
+      Fault fault,
+      String target,
+      TargetRole role,
+      Set<String> failedNodeIds,
+      long startNanos,
+      AtomicLong endNanos) {
     void markEnded() {
       endNanos.set(System.nanoTime());
     }
@@ -32,15 +41,26 @@ final class FaultTimeline {
   private final List<Entry> entries = new CopyOnWriteArrayList<>();
   private final Set<String> activeTargets = ConcurrentHashMap.newKeySet();
 
-  Entry beginFault(Fault fault, String target, TargetRole role) {
+  Entry beginFault(Fault fault, String target, TargetRole role, Set<String> failedNodeIds) {
     activeTargets.add(target);
-    var entry = new Entry(fault, target, role, System.nanoTime(), new AtomicLong(Long.MAX_VALUE));
+    var entry =
+        new Entry(
+            fault, target, role, failedNodeIds, System.nanoTime(), new AtomicLong(Long.MAX_VALUE));
     entries.add(entry);
     return entry;
   }
 
   void markAllHealthy() {
     activeTargets.clear();
+  }
+
+  /** Returns whether {@code nodeId} was failing at any time between the two instants. */
+  boolean hasNodeFailed(String nodeId, long startNanos, long endNanos) {
+    return entries.stream()
+        .anyMatch(entry ->
+            entry.failedNodeIds.contains(nodeId)
+                && entry.startNanos <= endNanos
+                && startNanos < entry.endNanos.get());
   }
 
   /** Returns whether a fault has hit the node since all nodes were last healthy. */

@@ -79,13 +79,14 @@ final class HttpObserver implements AutoCloseable {
   /** Reads the report of an acknowledged query, and returns whether it showed a final state. */
   boolean readReport(QueryHistory history, CrosswindNode node, int waitMillis) {
     QueryHistory.FinalReport earlierReport = history.getFinalReport();
+    boolean wasAnswered = history.getAnswerNanos() != null;
 
     try {
       String body = readBody(history, node, "?wait_ms=" + waitMillis);
       if (history.observeReport(node.getId(), JSON.readValue(body, ObjectNode.class))) {
         return true;
       }
-      if (earlierReport != null) {
+      if (earlierReport != null || wasAnswered) {
         history.reportViolation(Promise.CATCH_UP, node.getId() + " reports " + body);
       }
     } catch (IOException e) {

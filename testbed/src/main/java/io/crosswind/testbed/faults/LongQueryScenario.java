@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -82,7 +83,7 @@ final class LongQueryScenario {
                   Thread::startVirtualThread));
         }
         Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(querySeconds / 2));
-        timeline.beginFault(fault, target.getId(), TargetRole.ANY);
+        timeline.beginFault(fault, target.getId(), TargetRole.ANY, Set.of(target.getId()));
         new NodeFaults(fleet, Map.of(), new NodeRestarts())
             .injectFault(fault, target, hold, new SplittableRandom(1));
         System.out.printf(

@@ -28,8 +28,15 @@ final class NetworkFaults {
     nodeSites = fleet.getNodes().stream().map(CrosswindNode::getSite).toList();
   }
 
-  /** Returns the action that undoes the fault. */
-  Runnable applyFault(Fault fault, Site site, RandomGenerator random) {
+  /** Returns the other node's site for a fault between two nodes, and otherwise {@code site}. */
+  Site drawPeer(Fault fault, Site site, RandomGenerator random) {
+    return fault == Fault.SPLIT_PAIR || fault == Fault.LOSSY_LINK
+        ? FaultInjector.drawItem(random, excludeSites(nodeSites, List.of(site)))
+        : site;
+  }
+
+  /** Returns the action that undoes the fault. {@code peer} comes from {@link #drawPeer}. */
+  Runnable applyFault(Fault fault, Site site, Site peer, RandomGenerator random) {
     List<Site> self = List.of(site);
     List<Site> peers = excludeSites(nodeSites, self);
     List<Site> region = network.getSitesInRegion(site.region());
@@ -37,12 +44,12 @@ final class NetworkFaults {
       case ISOLATE_NODE -> partitionSites(self, excludeSites(network.getSites(), self));
       case DROP_OUTGOING -> blockTraffic(List.of(new Block(self, peers)));
       case DROP_INCOMING -> blockTraffic(List.of(new Block(peers, self)));
-      case SPLIT_PAIR -> partitionSites(self, List.of(FaultInjector.drawItem(random, peers)));
+      case SPLIT_PAIR -> partitionSites(self, List.of(peer));
       case PARTITION_REGION -> partitionSites(region, excludeSites(network.getSites(), region));
       case CUT_GATEWAY -> partitionSites(self, List.of(Site.ofDatabases(site.region())));
       case LOSSY_LINK ->
           changeLinks(
-              List.of(new Link(site.region(), FaultInjector.drawItem(random, peers).region())),
+              List.of(new Link(site.region(), peer.region())),
               normal -> normal.withLossPercent(20).withJitterMillis(200));
       case SLOW_LINKS -> slowLinks(random.nextInt(2));
       default -> throw new IllegalArgumentException(fault + " is not a fault of the network");

@@ -18,14 +18,19 @@ enum Promise {
   EXPLICIT_ERROR,
   /**
    * All nodes report the same final state, attempt, row count and snapshots, forever. A query whose
-   * client has a complete answer has succeeded.
+   * client has a complete answer has succeeded, or is unknown.
    */
   SINGLE_OUTCOME,
+  /** Only a SQL client's query whose coordinator has failed is unknown, with SQLSTATE 40003. */
+  KNOWN_OUTCOME,
   /** A succeeded HTTP result survives the loss of one disk, and reads the same every time. */
   DURABLE_RESULT,
   /** Submissions with one Idempotency-Key get one ID, and no refusal but 503 once it is known. */
   IDEMPOTENT_SUBMISSION,
-  /** No node reports a query as unfinished after any node has reported its final state. */
+  /**
+   * No node reports a query as unfinished after any node has reported its final state, or after a
+   * SQL client has its complete answer.
+   */
   CATCH_UP,
   /** Valid SQL is accepted, or refused with a retry hint. */
   RETRY_HINT,

@@ -26,9 +26,14 @@ final class QueryHistory {
     boolean isSucceeded() {
       return body.path("state").asText().equals("succeeded");
     }
+
+    boolean isUnknown() {
+      return body.path("state").asText().equals("unknown");
+    }
   }
 
-  private static final Set<String> FINAL_STATES = Set.of("succeeded", "failed", "cancelled");
+  private static final Set<String> FINAL_STATES =
+      Set.of("succeeded", "failed", "cancelled", "unknown");
   private static final List<String> OUTCOME_FIELDS =
       List.of("state", "attempt", "row_count", "snapshots");
 
@@ -133,8 +138,26 @@ final class QueryHistory {
   }
 
   private synchronized void checkAnswerHasSucceeded() {
-    if (answerNanos != null && finalReport != null && !finalReport.isSucceeded()) {
+    if (answerNanos != null
+        && finalReport != null
+        && !finalReport.isSucceeded()
+        && !finalReport.isUnknown()) {
       reportViolation(Promise.SINGLE_OUTCOME, "a complete answer for " + finalReport.body());
+    }
+  }
+
+  /** Checks an {@code unknown} final state against the faults of the query's coordinator. */
+  synchronized void checkUnknownOutcome(FaultTimeline timeline) {
+    if (finalReport == null || !finalReport.isUnknown()) {
+      return;
+    }
+    if (protocol != Protocol.WIRE
+        || !finalReport.body().path("error").path("sqlstate").asText().equals("40003")
+        || !timeline.hasNodeFailed(firstNodeId, submitNanos, finalReport.timeNanos())) {
+      reportViolation(
+          Promise.KNOWN_OUTCOME,
+          "no failure of the SQL coordinator %s explains %s"
+              .formatted(firstNodeId, finalReport.body()));
     }
   }
 

@@ -37,7 +37,8 @@ record SnapshotChecker(Map<VersionedTable, TableWriter> writers) {
 
   void checkSnapshots(QueryHistory history) {
     QueryHistory.FinalReport report = history.getFinalReport();
-    if (report == null) {
+    // An unknown query has lost its snapshots with its coordinator.
+    if (report == null || report.isUnknown()) {
       return;
     }
     history

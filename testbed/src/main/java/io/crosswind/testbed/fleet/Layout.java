@@ -4,11 +4,14 @@ import io.crosswind.testbed.wan.Site;
 import io.crosswind.testbed.wan.Topology;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Where the Crosswind nodes run. */
 public enum Layout {
   /** One node in each region. */
   REGIONAL,
+  /** {@link #REGIONAL} with a second voter in the home region, where commits then complete. */
+  NEAR_QUORUM,
   /** Three nodes in the home region. */
   CENTRAL,
   /** One node in the home region. */
@@ -19,6 +22,12 @@ public enum Layout {
     return switch (this) {
       case REGIONAL ->
           topology.regions().stream().map(region -> new Site(region + "-1", region)).toList();
+      case NEAR_QUORUM ->
+          Stream.concat(
+                  listSitesInRegion(topology.getHomeRegion(), 2).stream(),
+                  REGIONAL.listNodeSites(topology).stream())
+              .distinct()
+              .toList();
       case CENTRAL -> listSitesInRegion(topology.getHomeRegion(), 3);
       case SINGLE_NODE -> listSitesInRegion(topology.getHomeRegion(), 1);
     };

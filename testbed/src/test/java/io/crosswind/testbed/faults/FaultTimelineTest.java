@@ -11,7 +11,7 @@ class FaultTimelineTest {
 
   @Test
   void faultOfOneNodeExcusesOnlyItsOwnSqlClients() {
-    timeline.beginFault(Fault.PAUSE_NODE, "east", TargetRole.ANY);
+    timeline.beginFault(Fault.PAUSE_NODE, "east", TargetRole.ANY, Set.of("east"));
     assertThat(isStalledAfter(90)).isFalse();
     assertThat(isStalledAfter(91)).isTrue();
     assertThat(isStalledAfter(91, "west")).isTrue();
@@ -20,8 +20,9 @@ class FaultTimelineTest {
 
   @Test
   void lostQuorumExcusesAWaitUntilTheRecoveryTimeout() {
-    timeline.beginFault(Fault.PAUSE_NODE, "east", TargetRole.ANY);
-    FaultTimeline.Entry secondFault = timeline.beginFault(Fault.KILL_NODE, "west", TargetRole.ANY);
+    timeline.beginFault(Fault.PAUSE_NODE, "east", TargetRole.ANY, Set.of("east"));
+    FaultTimeline.Entry secondFault =
+        timeline.beginFault(Fault.KILL_NODE, "west", TargetRole.ANY, Set.of("west"));
     assertThat(isStalledAfter(91)).isFalse();
     secondFault.markEnded();
     assertThat(isStalledAfter(91)).isTrue();

@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -114,6 +115,29 @@ class QueryHistoryTest {
   }
 
   @Test
+  void acceptsUnknownOnlyForASqlQueryWhoseCoordinatorHasFailedMeanwhile() throws SQLException {
+    var timeline = new FaultTimeline();
+    timeline
+        .beginFault(Fault.KILL_NODE, "recovered", TargetRole.ANY, Set.of("recovered"))
+        .markEnded();
+    timeline.beginFault(Fault.KILL_NODE, "killed", TargetRole.ANY, Set.of("killed"));
+    QueryHistory answered = createUnknownHistory(QueryHistory.Protocol.WIRE, "killed", "40003");
+    answered.observeRows("killed", readRows(EXPORT.sql()));
+    answered.checkUnknownOutcome(timeline);
+    assertThat(log.getViolations()).isEmpty();
+
+    List<QueryHistory> rejected =
+        List.of(
+            createUnknownHistory(QueryHistory.Protocol.HTTP, "killed", "40003"),
+            createUnknownHistory(QueryHistory.Protocol.WIRE, "killed", "08006"),
+            createUnknownHistory(QueryHistory.Protocol.WIRE, "recovered", "40003"),
+            createUnknownHistory(QueryHistory.Protocol.WIRE, "killed later", "40003"));
+    timeline.beginFault(Fault.KILL_NODE, "killed later", TargetRole.ANY, Set.of("killed later"));
+    rejected.forEach(history -> history.checkUnknownOutcome(timeline));
+    assertThat(log.getViolations()).hasSize(4).containsOnly(Promise.KNOWN_OUTCOME);
+  }
+
+  @Test
   void rejectsAnErrorThatNoFaultCauses() {
     createHistory(EXPORT).observeReport("node", createFailedReport("08006"));
     assertThat(log.getViolations()).isEmpty();
@@ -148,6 +172,14 @@ class QueryHistoryTest {
     var versions = Map.of(ACCOUNTS, WRITER.getCommittedVersion());
     var history = new QueryHistory("query", QueryHistory.Protocol.HTTP, query, versions, log);
     history.observeAcknowledgement("node", "id", 5);
+    return history;
+  }
+
+  private QueryHistory createUnknownHistory(
+      QueryHistory.Protocol protocol, String coordinator, String sqlState) {
+    var history = new QueryHistory("query", protocol, EXPORT, Map.of(), log);
+    history.firstNodeId = coordinator;
+    history.observeReport("node", createFailedReport(sqlState).put("state", "unknown"));
     return history;
   }
 

@@ -15,6 +15,7 @@ import io.crosswind.testbed.fleet.Layout;
 import io.crosswind.testbed.fleet.PostgresServer;
 import io.crosswind.testbed.fleet.SourceSpec;
 import io.crosswind.testbed.wan.LinkConditions;
+import io.crosswind.testbed.wan.Site;
 import io.crosswind.testbed.wan.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -110,10 +111,9 @@ class ShortFaultTest {
   void sourceIsReadThroughAnotherNodeWhileItsGatewayIsCutOff() {
     assumeTrue(fleet.getNetwork().isSimulated(), "this machine cannot create network namespaces");
     assertThat(queryRows("TABLE south.gate")).containsExactly("1");
+    Site site = fleet.getNode("south-1").getSite();
     Runnable undo =
-        new NetworkFaults(fleet)
-            .applyFault(
-                Fault.CUT_GATEWAY, fleet.getNode("south-1").getSite(), new SplittableRandom(1));
+        new NetworkFaults(fleet).applyFault(Fault.CUT_GATEWAY, site, site, new SplittableRandom(1));
     try {
       assertThat(queryRows("TABLE south.gate")).containsExactly("1");
     } finally {

@@ -10,6 +10,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that Raft replicates: the queries within the retention time, gateways and views. */
 public final class ClusterState implements ReplicatedState {
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
 
   /** Far more transactions than commit while one node repeats a command. */
   private static final int MAX_VIEW_OUTCOME_COUNT = 50_000;
@@ -124,15 +125,27 @@ public final class ClusterState implements ReplicatedState {
   }
 
   /** Decodes only the queries that it returns, one at a time and without the lock. */
-  List<QueryReport> listRecentReports(@Nullable String user, int maxCount) {
+  QueryListing listRecentReports(@Nullable String user, int maxCount) {
     List<String> ids;
     synchronized (this) {
       ids = queries.listRecentIds(user, maxCount);
     }
-    return ids.stream()
-        .flatMap(id -> queries.findQuery(id).stream())
-        .map(query -> Reports.shrinkForListing(query.getReport()))
-        .toList();
+    List<QueryReport> reports = new ArrayList<>();
+    List<String> finishingIds = new ArrayList<>();
+    List<String> pendingStatisticsIds = new ArrayList<>();
+    for (String id : ids) {
+      queries
+          .findQuery(id)
+          .ifPresent(query -> {
+            reports.add(Reports.shrinkForListing(query.getReport()));
+            if (query.summary().isFinishing()) {
+              finishingIds.add(id);
+            } else if (query.summary().hasPendingStatistics()) {
+              pendingStatisticsIds.add(id);
+            }
+          });
+    }
+    return new QueryListing(reports, finishingIds, pendingStatisticsIds);
   }
 
   /** Returns the users who have used up their share of {@code budget}. */
@@ -162,6 +175,9 @@ public final class ClusterState implements ReplicatedState {
       case Command.Save save -> saveQuery(save);
       case Command.Abandon abandon -> Command.Result.of(abandonQuery(abandon.query()));
       case Command.Finish finish -> Command.Result.of(finishQuery(finish));
+      case Command.MarkFinishing mark -> Command.Result.of(markFinishing(mark));
+      case Command.Cancel cancel -> Command.Result.of(cancelQuery(cancel.finish()));
+      case Command.AppendStatistics statistics -> Command.Result.of(appendStatistics(statistics));
       case Command.Claim claim -> Command.Result.of(claimQuery(claim));
       case Command.AdvanceClock advance -> Command.Result.of(advanceClock(advance));
       case Command.AssignGateways assign -> Command.Result.of(assignGateways(assign.table()));
@@ -301,11 +317,43 @@ public final class ClusterState implements ReplicatedState {
             .withResult(
                 Reports.replaceContent(report, saved.getReport().sql(), List.of()),
                 finish.resultNodes(),
-                finish.inlineResult());
+                finish.inlineResult())
+            .withPendingStatistics(finish.hasPendingStatistics());
     byte[] compressedStages =
         Objects.requireNonNullElseGet(
             finish.compressedStages(), () -> LoggedQuery.compressStages(report.stages()));
     queries.putQuery(new LoggedQuery(summary, compressedStages, 0, false, clockMillis));
+    return true;
+  }
+
+  private boolean markFinishing(Command.MarkFinishing command) {
+    LoggedQuery saved = queries.findUnfinishedQuery(command.id()).orElse(null);
+    if (saved == null
+        || saved.summary().isStored()
+        || saved.getReport().attempt() != 1
+        || command.mark().compareTo(saved.summary().finishingMark()) < 0) {
+      return false;
+    }
+    queries.putQuery(saved.withFinishingMark(command.mark()));
+    return true;
+  }
+
+  private boolean cancelQuery(Command.Finish finish) {
+    return queries
+            .findUnfinishedQuery(finish.report().id())
+            .filter(saved -> saved.summary().isFinishing())
+            .isEmpty()
+        && finishQuery(finish);
+  }
+
+  private boolean appendStatistics(Command.AppendStatistics statistics) {
+    LoggedQuery saved = queries.findQuery(statistics.id()).orElse(null);
+    if (saved == null
+        || !saved.summary().hasPendingStatistics()
+        || saved.getReport().attempt() != statistics.attempt()) {
+      return false;
+    }
+    queries.putQuery(saved.withStatistics(statistics));
     return true;
   }
 
@@ -314,7 +362,10 @@ public final class ClusterState implements ReplicatedState {
     if (saved == null || saved.isFinished() || claim.attempt() != saved.getReport().attempt() + 1) {
       return false;
     }
-    queries.putQuery(saved.withOwner(claim.node(), claim.attempt(), claim.incarnation()));
+    queries.putQuery(
+        saved.summary().isFinishing()
+            ? saved.withUnknownOutcome(clockMillis)
+            : saved.withOwner(claim.node(), claim.attempt(), claim.incarnation()));
     return true;
   }
 

@@ -21,29 +21,38 @@ public sealed interface Command {
    * {@code report} omits the SQL, which the save holds.
    *
    * @param compressedStages null if {@code report} has the stages, as in entries of 0.1.0
+   * @param hasPendingStatistics whether an {@link AppendStatistics} is to follow
    */
   record Finish(
       QueryReport report,
       List<String> resultNodes,
       byte @Nullable [] compressedStages,
-      @Nullable ResultPage inlineResult)
+      @Nullable ResultPage inlineResult,
+      boolean hasPendingStatistics)
       implements Command {
     static Finish create(QueryReport report, List<String> resultNodes) {
-      return create(report, resultNodes, null);
+      return create(report, resultNodes, null, false);
     }
 
     /** Compresses the stages once, which keeps the entry small and spares each voter that work. */
     static Finish create(
-        QueryReport report, List<String> resultNodes, @Nullable ResultPage inlineResult) {
+        QueryReport report,
+        List<String> resultNodes,
+        @Nullable ResultPage inlineResult,
+        boolean hasPendingStatistics) {
       return new Finish(
           Reports.shrinkSummary(report, ""),
           resultNodes,
           LoggedQuery.compressStages(Reports.shrinkStages(report.stages())),
-          inlineResult);
+          inlineResult,
+          hasPendingStatistics);
     }
   }
 
-  /** Gives an unfinished query to another process, unless {@code attempt} was already given. */
+  /**
+   * Gives an unfinished query to another process, unless {@code attempt} was already given. A
+   * finishing query becomes {@code UNKNOWN} instead.
+   */
   record Claim(String id, int attempt, String node, long incarnation) implements Command {}
 
   /**
@@ -88,6 +97,16 @@ public sealed interface Command {
 
   /** Executes the command that the parts encode. A repetition has the same result. */
   record ExecuteParts(long uploadId, int partCount) implements Command {}
+
+  /** Advances the mark of an unfinished SQL client's query that has not been taken over. */
+  record MarkFinishing(String id, FinishingMark mark) implements Command {}
+
+  /** A cancellation that is not the coordinator's own. It is rejected for a finishing query. */
+  record Cancel(Finish finish) implements Command {}
+
+  /** Replaces the pending statistics of the final report of {@code attempt}. */
+  record AppendStatistics(String id, int attempt, long sourceMs, byte[] compressedStages)
+      implements Command {}
 
   enum Outcome {
     ACCEPTED,

@@ -57,7 +57,7 @@ public final class LeaderPlacement {
         .map(Map.Entry::getKey);
   }
 
-  static int computeMajorityRttMillis(Map<String, Integer> rttMillis, Set<String> voters) {
+  private static int computeMajorityRttMillis(Map<String, Integer> rttMillis, Set<String> voters) {
     return voters.stream()
         .mapToInt(voter -> rttMillis.getOrDefault(voter, Integer.MAX_VALUE))
         .sorted()

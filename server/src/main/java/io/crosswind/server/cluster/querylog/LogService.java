@@ -9,7 +9,6 @@ import io.crosswind.server.cluster.membership.NodeStatus;
 import io.crosswind.server.cluster.raft.RaftVoter;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.exchange.RecordCodec;
-import io.crosswind.server.query.QueryReport;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -26,7 +25,7 @@ public final class LogService {
   /** The response is {@link Queries} with at most one query. */
   record Find(String id) implements Exchange.UrgentRequest {}
 
-  /** The response is a {@link Listing}. A null {@code user} selects every user's queries. */
+  /** The response is a {@link QueryListing}. A null {@code user} selects every user's queries. */
   record ListRecent(@Nullable String user, int maxCount) {}
 
   /** The response is a {@code ViewTable}. */
@@ -34,8 +33,6 @@ public final class LogService {
 
   /** The response is a number of milliseconds. */
   record ReadAge(String id) {}
-
-  record Listing(List<QueryReport> reports) {}
 
   record Queries(List<SavedQuery> queries) {}
 
@@ -121,18 +118,19 @@ public final class LogService {
     return logged.isFinished()
         ? query
         : new SavedQuery(
-            query.report(),
-            query.settings(),
-            query.isStored(),
-            query.idempotencyKey(),
-            List.of(),
-            List.of(),
-            query.timeoutMillis());
+                query.report(),
+                query.settings(),
+                query.isStored(),
+                query.idempotencyKey(),
+                List.of(),
+                List.of(),
+                query.timeoutMillis())
+            .withFinishingMark(query.finishingMark());
   }
 
-  private Listing listReports(ListRecent request) {
+  private QueryListing listReports(ListRecent request) {
     commitCommand(Command.Barrier.create());
-    return new Listing(state.listRecentReports(request.user(), request.maxCount()));
+    return state.listRecentReports(request.user(), request.maxCount());
   }
 
   private boolean isLeadershipCurrent() {

@@ -1,8 +1,11 @@
 package io.crosswind.server.cluster.querylog;
 
 import com.github.luben.zstd.Zstd;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.exchange.RecordCodec;
 import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.QueryState;
 import io.crosswind.server.query.StageReport;
 import java.util.List;
 
@@ -63,6 +66,41 @@ record LoggedQuery(
         summary.withReport(report, List.of()),
         compressedStages,
         incarnation,
+        isResubmitted,
+        finishedClockMillis);
+  }
+
+  LoggedQuery withFinishingMark(FinishingMark mark) {
+    return new LoggedQuery(
+        summary.withFinishingMark(mark),
+        compressedStages,
+        ownerIncarnation,
+        isResubmitted,
+        finishedClockMillis);
+  }
+
+  LoggedQuery withUnknownOutcome(long clockMillis) {
+    QueryReport report = getReport();
+    QueryError error =
+        QueryError.of(
+            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+            "node %s failed while it was finishing the query; only the client knows whether its answer is complete"
+                .formatted(report.node()));
+    QueryReport unknown =
+        Reports.replaceOutcome(report, report.node(), report.attempt(), QueryState.UNKNOWN, error);
+    return new LoggedQuery(
+        summary.withReport(unknown, List.of()), compressedStages, 0, false, clockMillis);
+  }
+
+  LoggedQuery withStatistics(Command.AppendStatistics statistics) {
+    return new LoggedQuery(
+        summary
+            .withReport(
+                Reports.replaceSourceTime(getReport(), statistics.sourceMs()),
+                summary.resultNodes())
+            .withPendingStatistics(false),
+        statistics.compressedStages(),
+        ownerIncarnation,
         isResubmitted,
         finishedClockMillis);
   }

@@ -24,15 +24,34 @@ public interface QueryLog {
   /**
    * Records the final state, retrying until it is committed or the node stops. Completes with false
    * if another attempt owns the query or another final state came first. May be called while the
-   * save is still in flight.
+   * save is still in flight. If {@code hasPendingStatistics}, the caller must follow an accepted
+   * report with {@link #appendStatistics}.
    */
   CompletableFuture<Boolean> finishQuery(
-      QueryReport finalReport, List<String> resultNodes, @Nullable ResultPage inlineResult);
+      QueryReport finalReport,
+      List<String> resultNodes,
+      @Nullable ResultPage inlineResult,
+      boolean hasPendingStatistics);
 
   default CompletableFuture<Boolean> finishQuery(
       QueryReport finalReport, List<String> resultNodes) {
-    return finishQuery(finalReport, resultNodes, null);
+    return finishQuery(finalReport, resultNodes, null, false);
   }
+
+  /** Blocks. Replaces the stages and the source time of this node's final report. */
+  void appendStatistics(QueryReport completeReport);
+
+  /**
+   * Advances the mark of this node's streamed query, after its save. Completes with false if the
+   * query has ended or was taken over, or if the mark is already further.
+   */
+  CompletableFuture<Boolean> markFinishing(String id, FinishingMark mark);
+
+  /**
+   * Like {@link #finishQuery}, for a query whose coordinator does not answer. Also completes with
+   * false if the query is finishing.
+   */
+  CompletableFuture<Boolean> cancelQuery(QueryReport cancelledReport);
 
   /**
    * Blocks. Gives this node's attempt at a stored query to another node, which takes it over.
@@ -52,7 +71,7 @@ public interface QueryLog {
    * Blocks. Returns the newest queries of {@code user}, or of all users if it is null, followed by
    * older unfinished ones. They have no stages and truncated SQL.
    */
-  List<QueryReport> listRecentReports(@Nullable String user, int maxCount);
+  QueryListing listRecentReports(@Nullable String user, int maxCount);
 
   /**
    * Returns the time since the query ended or, if it is unfinished, was submitted. Blocks if the
@@ -69,8 +88,8 @@ public interface QueryLog {
   /** Returns whether a leader is known, so that a save is expected to succeed. */
   boolean hasQuorum();
 
-  /** Returns a lower bound of the time of a commit from this node; 0 if a round trip is unknown. */
-  long computeMinCommitMillis();
+  /** Returns whether the quorum ends when the voters that are draining stop. */
+  boolean isQuorumDraining();
 
   /** Lists the configured and the reachable voters, for a message. */
   String describeQuorum();

@@ -19,6 +19,7 @@ import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryState;
 import io.crosswind.server.query.ResultPage;
+import io.crosswind.server.query.StageReport;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Timer;
 import java.io.UncheckedIOException;
@@ -131,9 +132,56 @@ public final class ReplicatedQueryLog implements QueryLog {
 
   @Override
   public CompletableFuture<Boolean> finishQuery(
-      QueryReport finalReport, List<String> resultNodes, @Nullable ResultPage inlineResult) {
+      QueryReport finalReport,
+      List<String> resultNodes,
+      @Nullable ResultPage inlineResult,
+      boolean hasPendingStatistics) {
     return CompletableFuture.supplyAsync(
-        () -> commitFinish(finalReport, resultNodes, inlineResult), Thread::startVirtualThread);
+        () ->
+            commitFinish(
+                finalReport,
+                Command.Finish.create(
+                    finalReport, resultNodes, inlineResult, hasPendingStatistics)),
+        Thread::startVirtualThread);
+  }
+
+  @Override
+  public void appendStatistics(QueryReport report) {
+    List<StageReport> stages = Reports.shrinkStages(report.stages());
+    var _ =
+        commitUntilClosed(
+            new Command.AppendStatistics(
+                report.id(),
+                report.attempt(),
+                report.sourceMs(),
+                LoggedQuery.compressStages(stages)));
+    finishedQueries
+        .asMap()
+        .computeIfPresent(
+            report.id(),
+            (_, cached) ->
+                cached
+                    .withReport(createLoggedReport(report), cached.resultNodes())
+                    .withPendingStatistics(false));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> markFinishing(String id, FinishingMark mark) {
+    CompletableFuture<SavedQuery> save = unfinishedSaves.get(id);
+    return save == null
+        ? CompletableFuture.completedFuture(false)
+        : save.thenApplyAsync(
+            _ -> commitUntilClosed(new Command.MarkFinishing(id, mark)).isAccepted(),
+            Thread::startVirtualThread);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> cancelQuery(QueryReport cancelledReport) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            commitUntilClosed(new Command.Cancel(Command.Finish.create(cancelledReport, List.of())))
+                .isAccepted(),
+        Thread::startVirtualThread);
   }
 
   @Override
@@ -167,9 +215,20 @@ public final class ReplicatedQueryLog implements QueryLog {
       return Optional.of(cached);
     }
     Optional<LoggedQuery> local = findFinishedLocally(() -> localState.findQueryWithoutLock(id));
-    if (local.isPresent()) {
-      return local.map(LoggedQuery::expandQuery);
+    if (local.isEmpty()) {
+      return fetchQuery(id);
     }
+    if (local.get().summary().hasPendingStatistics()) {
+      try {
+        return fetchQuery(id);
+      } catch (QueryException _) {
+        // A final state stays readable without a quorum.
+      }
+    }
+    return local.map(LoggedQuery::expandQuery);
+  }
+
+  private Optional<SavedQuery> fetchQuery(String id) {
     if (!hasQuorum()) {
       throw createQuorumRefusal();
     }
@@ -193,16 +252,15 @@ public final class ReplicatedQueryLog implements QueryLog {
   }
 
   @Override
-  public List<QueryReport> listRecentReports(@Nullable String user, int maxCount) {
+  public QueryListing listRecentReports(@Nullable String user, int maxCount) {
     if (!hasQuorum()) {
       throw createQuorumRefusal();
     }
     return callLeader(
-            new LogService.ListRecent(user, maxCount),
-            LogService.Listing.class,
-            CALL_TIMEOUT,
-            createElectionWait())
-        .reports();
+        new LogService.ListRecent(user, maxCount),
+        QueryListing.class,
+        CALL_TIMEOUT,
+        createElectionWait());
   }
 
   @Override
@@ -275,17 +333,13 @@ public final class ReplicatedQueryLog implements QueryLog {
   }
 
   @Override
-  public long computeMinCommitMillis() {
-    long millis =
-        membership
-            .findLeader()
-            .flatMap(membership::findStatus)
-            .map(leader ->
-                (long) leader.nodeRttMillis().getOrDefault(membership.getLocalNode(), 0)
-                    + LeaderPlacement.computeMajorityRttMillis(
-                        leader.nodeRttMillis(), leader.role().activeVoters()))
-            .orElse(0L);
-    return millis < Integer.MAX_VALUE ? millis : 0;
+  public boolean isQuorumDraining() {
+    Set<String> voters = activeVoters;
+    return voters.stream().anyMatch(membership::isDraining)
+        && voters.stream()
+                .filter(voter -> membership.isAlive(voter) && !membership.isDraining(voter))
+                .count()
+            <= voters.size() / 2;
   }
 
   @Override
@@ -410,26 +464,30 @@ public final class ReplicatedQueryLog implements QueryLog {
         CompletableFuture.runAsync(() -> commitUntilClosed(abandon), Thread::startVirtualThread);
   }
 
-  private boolean commitFinish(
-      QueryReport report, List<String> resultNodes, @Nullable ResultPage inlineResult) {
+  private boolean commitFinish(QueryReport report, Command.Finish finish) {
     CompletableFuture<SavedQuery> save = unfinishedSaves.get(report.id());
     SavedQuery saved = save == null ? null : save.exceptionally(_ -> null).join();
     try {
       if (save != null && saved == null) {
         return false;
       }
-      Command.Finish finish = Command.Finish.create(report, resultNodes, inlineResult);
       boolean isAccepted = commitUntilClosed(finish).isAccepted();
       if (isAccepted && saved != null && saved.isStored()) {
-        QueryReport logged =
-            Reports.replaceContent(
-                finish.report(), report.sql(), Reports.shrinkStages(report.stages()));
-        finishedQueries.put(report.id(), saved.withResult(logged, resultNodes, inlineResult));
+        finishedQueries.put(
+            report.id(),
+            saved
+                .withResult(createLoggedReport(report), finish.resultNodes(), finish.inlineResult())
+                .withPendingStatistics(finish.hasPendingStatistics()));
       }
       return isAccepted;
     } finally {
       unfinishedSaves.remove(report.id());
     }
+  }
+
+  private static QueryReport createLoggedReport(QueryReport report) {
+    return Reports.replaceContent(
+        Reports.shrinkSummary(report, ""), report.sql(), Reports.shrinkStages(report.stages()));
   }
 
   private synchronized boolean acceptTakeover(TakeoverScheduler.Takeover takeover) {

@@ -23,15 +23,22 @@ final class Reports {
   private Reports() {}
 
   static QueryReport replaceContent(QueryReport report, String sql, List<StageReport> stages) {
-    return replaceTexts(report, sql, report.error(), stages, report.switches());
+    return replaceDetails(
+        report, sql, report.error(), stages, report.switches(), report.sourceMs());
   }
 
-  private static QueryReport replaceTexts(
+  static QueryReport replaceSourceTime(QueryReport report, long sourceMs) {
+    return replaceDetails(
+        report, report.sql(), report.error(), report.stages(), report.switches(), sourceMs);
+  }
+
+  private static QueryReport replaceDetails(
       QueryReport report,
       String sql,
       @Nullable QueryError error,
       List<StageReport> stages,
-      List<SwitchReport> switches) {
+      List<SwitchReport> switches,
+      long sourceMs) {
     return new QueryReport(
         report.id(),
         report.user(),
@@ -48,7 +55,7 @@ final class Reports {
         report.snapshots(),
         stages,
         switches,
-        report.sourceMs(),
+        sourceMs,
         report.skippedSources(),
         null,
         report.access());
@@ -81,12 +88,13 @@ final class Reports {
   /** Returns {@code report} with {@code sql}, without stages, and small enough for a log entry. */
   static QueryReport shrinkSummary(QueryReport report, String sql) {
     QueryError error = report.error();
-    return replaceTexts(
+    return replaceDetails(
         report,
         sql,
         error == null ? null : shrinkError(error),
         List.of(),
-        report.switches().stream().limit(MAX_SWITCH_COUNT).map(Reports::shrinkSwitch).toList());
+        report.switches().stream().limit(MAX_SWITCH_COUNT).map(Reports::shrinkSwitch).toList(),
+        report.sourceMs());
   }
 
   static QueryReport shrinkForListing(QueryReport report) {

@@ -8,6 +8,7 @@ import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.ResultPage;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     resultNodes}
  * @param options those of an unfinished stored query; null for the defaults
  * @param context what the analysis of an unfinished stored query saw; null for the installed schema
+ * @param finishingMark {@code ABSENT} once the state is final
+ * @param hasPendingStatistics whether the final report lacks the workers' last reports
  */
 public record SavedQuery(
     QueryReport report,
@@ -33,7 +36,14 @@ public record SavedQuery(
     long timeoutMillis,
     @Nullable ResultPage inlineResult,
     @Nullable PlannerOptions options,
-    @Nullable QueryContext context) {
+    @Nullable QueryContext context,
+    FinishingMark finishingMark,
+    boolean hasPendingStatistics) {
+  /** A query that an earlier release stored has no {@code finishingMark}. */
+  public SavedQuery {
+    finishingMark = Objects.requireNonNullElse(finishingMark, FinishingMark.ABSENT);
+  }
+
   /** Creates a query that has no result yet. */
   public SavedQuery(
       QueryReport report,
@@ -53,7 +63,9 @@ public record SavedQuery(
         timeoutMillis,
         null,
         null,
-        null);
+        null,
+        FinishingMark.ABSENT,
+        false);
   }
 
   /** Adds the rest of what another node needs to build the same request. */
@@ -68,7 +80,46 @@ public record SavedQuery(
         timeoutMillis,
         inlineResult,
         origin.options().isPlanForced() ? origin.options() : null,
-        origin.context().withPinnedTables(pinnedTables));
+        origin.context().withPinnedTables(pinnedTables),
+        finishingMark,
+        hasPendingStatistics);
+  }
+
+  public SavedQuery withFinishingMark(FinishingMark newMark) {
+    return new SavedQuery(
+        report,
+        settings,
+        isStored,
+        idempotencyKey,
+        resultNodes,
+        parameterValues,
+        timeoutMillis,
+        inlineResult,
+        options,
+        context,
+        newMark,
+        hasPendingStatistics);
+  }
+
+  /** Returns whether the client may have a complete answer although the state is not final. */
+  public boolean isFinishing() {
+    return finishingMark == FinishingMark.SET;
+  }
+
+  SavedQuery withPendingStatistics(boolean isPending) {
+    return new SavedQuery(
+        report,
+        settings,
+        isStored,
+        idempotencyKey,
+        resultNodes,
+        parameterValues,
+        timeoutMillis,
+        inlineResult,
+        options,
+        context,
+        finishingMark,
+        isPending);
   }
 
   public SavedQuery withReport(QueryReport newReport, List<String> newResultNodes) {
@@ -87,7 +138,9 @@ public record SavedQuery(
         timeoutMillis,
         newInlineResult,
         newReport.state().isFinal() ? null : options,
-        newReport.state().isFinal() ? null : context);
+        newReport.state().isFinal() ? null : context,
+        newReport.state().isFinal() ? FinishingMark.ABSENT : finishingMark,
+        hasPendingStatistics);
   }
 
   /** Counts the text whose length the client controls. */

@@ -5,6 +5,7 @@ import io.crosswind.server.cluster.membership.GossipMembership;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.QueryState;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.List;
@@ -88,7 +89,7 @@ public final class TakeoverScheduler {
   }
 
   /**
-   * A takeover can only fail a streamed query, so it waits as long as for any work. A stored query
+   * A takeover can only end a streamed query, so it waits as long as for any work. A stored query
    * loses the work that its coordinator's node has done.
    */
   private boolean isOwnerAwaited(LoggedQuery query) {
@@ -134,7 +135,19 @@ public final class TakeoverScheduler {
     }
     for (int index = 0; index < claims.size(); index++) {
       Command.Claim claim = claims.get(index);
-      if (results.get(index).isAccepted()) {
+      if (!results.get(index).isAccepted()) {
+        continue;
+      }
+      if (state
+          .findQuery(claim.id())
+          .filter(query -> query.getReport().state() == QueryState.UNKNOWN)
+          .isPresent()) {
+        Metrics.counter("crosswind.queries", "state", "unknown").increment();
+        LOGGER
+            .atWarn()
+            .addKeyValue("query_id", claim.id())
+            .log("query unknown: node {} failed while it was finishing", reports.get(index).node());
+      } else {
         Metrics.counter("crosswind.query_log.takeovers").increment();
         LOGGER
             .atInfo()

@@ -10,6 +10,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.admission.LinkBacklogReporter;
 import io.crosswind.server.admission.Reservation;
+import io.crosswind.server.cluster.querylog.FinishingMark;
 import io.crosswind.server.cluster.querylog.SavedQuery;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.PinnedTable;
@@ -58,6 +59,13 @@ public final class Coordinator implements QueryService, AutoCloseable {
     this.directory = directory;
     supersessionMonitor = new SupersessionMonitor(services, directory);
     QueryHandover.watchDisk(directory, services);
+    services
+        .membership()
+        .addListener(() -> {
+          if (mayLoseLog()) {
+            directory.listAttempts().forEach(QueryAttempt::revokeFinishingMark);
+          }
+        });
     services
         .queryLog()
         .onTakeover(
@@ -336,15 +344,23 @@ public final class Coordinator implements QueryService, AutoCloseable {
             List.of(),
             isStored ? request.origin().parameterValues() : List.of(),
             request.timeoutMillis());
+    FinishingMark mark =
+        isStored || mayLoseLog()
+            ? FinishingMark.REVOKED
+            : FinishingWindow.getInitialMark(report.estimatedMs());
     long saveStartNanos = System.nanoTime();
     CompletableFuture<SavedQuery> save =
         services
             .queryLog()
-            .saveQuery(isStored ? saved.withOrigin(request.origin(), pinnedTables) : saved);
+            .saveQuery(
+                isStored
+                    ? saved.withOrigin(request.origin(), pinnedTables)
+                    : saved.withFinishingMark(mark));
     var _ =
         save.thenRun(
             () -> services.telemetry().recordCommit((System.nanoTime() - saveStartNanos) / 1e9));
-    QueryAttempt attempt = startAttempt(report, isStored, query, reservation, AdoptableStages.NONE);
+    QueryAttempt attempt =
+        startAttempt(report, isStored, mark, query, reservation, AdoptableStages.NONE);
     var _ =
         attempt
             .getPublication()
@@ -362,7 +378,8 @@ public final class Coordinator implements QueryService, AutoCloseable {
   /** A cancellation during the takeover's planning has found no attempt, and is only in the log. */
   private QueryAttempt startTakeover(
       QueryReport report, PlannedQuery query, Reservation reservation, AdoptableStages adoptable) {
-    QueryAttempt attempt = startAttempt(report, true, query, reservation, adoptable);
+    QueryAttempt attempt =
+        startAttempt(report, true, FinishingMark.ABSENT, query, reservation, adoptable);
     supersessionMonitor.startCheck(attempt);
     return attempt;
   }
@@ -370,19 +387,36 @@ public final class Coordinator implements QueryService, AutoCloseable {
   private QueryAttempt startAttempt(
       QueryReport savedReport,
       boolean isStored,
+      FinishingMark savedMark,
       PlannedQuery query,
       Reservation reservation,
       AdoptableStages adoptable) {
     QueryAttempt attempt =
         new QueryAttempt(
-            savedReport, isStored, query, reservation, services, reportRouter, requestBuilder);
+            savedReport,
+            isStored,
+            savedMark,
+            query,
+            reservation,
+            services,
+            reportRouter,
+            requestBuilder);
     directory.addAttempt(attempt);
+    if (mayLoseLog()) {
+      attempt.revokeFinishingMark();
+    }
     try {
       attempt.start(adoptable);
     } catch (RuntimeException failure) {
       attempt.fail(QueryError.fromThrowable(failure));
     }
     return attempt;
+  }
+
+  /** Returns whether a drain may keep this node from committing the outcome of a query. */
+  private boolean mayLoseLog() {
+    return services.membership().findDrainReason().isPresent()
+        || services.queryLog().isQuorumDraining();
   }
 
   /** Stops the attempt if the log refuses it, or already holds its idempotency key. */

@@ -6,6 +6,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.cluster.querylog.FinishingMark;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.config.PinnedTable;
@@ -53,7 +54,11 @@ final class QueryAttempt {
   private final RetryBudget retryBudget;
   private final CancellationToken cancellation = new CancellationToken();
 
-  private final CompletableFuture<QueryReport> publication = new CompletableFuture<>();
+  private final OutcomePublisher publisher;
+
+  /** Null for a stored query, which another node can run again. */
+  private final @Nullable FinishingWindow finishingWindow;
+
   private final Assignment.QueryContext context;
 
   /**
@@ -73,8 +78,7 @@ final class QueryAttempt {
   private volatile boolean hasClientPaused;
   private final CompletableFuture<Boolean> learning = new CompletableFuture<>();
   private volatile boolean isLearningRequired;
-  private volatile boolean isOutcomeCommitted;
-  private volatile @Nullable Long deliveryMillis;
+  private volatile long commitWaitMillis;
   private volatile @Nullable Outcome outcome;
 
   private record Outcome(QueryState state, @Nullable QueryError error, long actualMillis) {}
@@ -82,6 +86,7 @@ final class QueryAttempt {
   QueryAttempt(
       QueryReport savedReport,
       boolean isStored,
+      FinishingMark savedMark,
       PlannedQuery query,
       Reservation reservation,
       CoordinatorServices services,
@@ -93,6 +98,12 @@ final class QueryAttempt {
     this.reservation = reservation;
     this.services = services;
     this.reportRouter = reportRouter;
+    publisher = new OutcomePublisher(services.queryLog());
+    finishingWindow =
+        isStored
+            ? null
+            : new FinishingWindow(
+                services.queryLog(), savedReport.id(), savedReport.estimatedMs(), savedMark);
     retryBudget = new RetryBudget(System::nanoTime, services.queryLog()::hasQuorum);
     outageMillis =
         Math.max(
@@ -124,6 +135,20 @@ final class QueryAttempt {
         Timeouts.scheduleTask(
             Duration.ofMillis(Math.max(1, context.timeoutMillis() - getElapsedMillis())),
             () -> Thread.startVirtualThread(() -> fail(TIMED_OUT)));
+    if (finishingWindow != null) {
+      finishingWindow.start(getElapsedMillis());
+    }
+  }
+
+  /** See {@link FinishingWindow#revokeMark}. */
+  void revokeFinishingMark() {
+    if (finishingWindow != null) {
+      finishingWindow.revokeMark();
+    }
+  }
+
+  boolean isRunning() {
+    return outcome == null;
   }
 
   QueryReport getSavedReport() {
@@ -157,7 +182,12 @@ final class QueryAttempt {
 
   /** Completes with this attempt's final report once the log has accepted or rejected it. */
   CompletableFuture<QueryReport> getPublication() {
-    return publication;
+    return publisher.getPublication();
+  }
+
+  /** Completes once this attempt has nothing left to commit. */
+  CompletableFuture<?> getTermination() {
+    return publisher.getTermination();
   }
 
   /** Returns the rows of the current execution, from the first. */
@@ -248,20 +278,33 @@ final class QueryAttempt {
   }
 
   /**
-   * Returns once the log has committed the success of a streamed query, and throws if it has
-   * another outcome. A client must not get a complete answer whose ID another node fails.
+   * Returns once the log has committed the finishing mark or the success of a saved, streamed
+   * query, and throws if it has another outcome. A client must not get a complete answer whose ID
+   * another node fails.
    */
   void commitDelivery(CancellationToken clientCancellation) {
     succeed(List.of());
     cancellation.throwIfCancelled();
-    clientCancellation.runWithTimeout(
-        Math.max(MIN_COMMIT_TIMEOUT_MILLIS, context.timeoutMillis() - getElapsedMillis()),
-        () -> TIMED_OUT,
-        token -> token.await(publication));
-    if (!isOutcomeCommitted) {
+    CompletableFuture<Boolean> mayComplete = publisher.getAcceptance().copy();
+    var _ =
+        Objects.requireNonNull(finishingWindow)
+            .freezeMark()
+            .thenAccept(isMarked -> {
+              if (isMarked) {
+                mayComplete.complete(true);
+              }
+            });
+    if (!mayComplete.isDone()) {
+      long startMillis = getElapsedMillis();
+      clientCancellation.runWithTimeout(
+          Math.max(MIN_COMMIT_TIMEOUT_MILLIS, context.timeoutMillis() - getElapsedMillis()),
+          () -> TIMED_OUT,
+          token -> token.await(mayComplete));
+      commitWaitMillis = getElapsedMillis() - startMillis;
+    }
+    if (!mayComplete.join()) {
       throw new QueryException(SupersessionMonitor.SUPERSEDED);
     }
-    deliveryMillis = getElapsedMillis();
   }
 
   void succeedInline(ResultPage result) {
@@ -283,7 +326,7 @@ final class QueryAttempt {
    */
   void discard(QueryError reason) {
     if (setOutcome(QueryState.FAILED, reason)) {
-      publication.complete(getReport());
+      publisher.discardOutcome(getReport());
       learning.complete(false);
     }
   }
@@ -297,6 +340,15 @@ final class QueryAttempt {
   }
 
   QueryReport getReport() {
+    return createReport(0);
+  }
+
+  /** Returns the report with the time that the end of the answer has waited for the log, if any. */
+  QueryReport getClientReport() {
+    return createReport(commitWaitMillis);
+  }
+
+  private QueryReport createReport(long delayMillis) {
     Outcome end = outcome;
     ExecutionSummary summary = execution.summarize().addAbandoned(abandonedWork);
     return new QueryReport(
@@ -309,7 +361,7 @@ final class QueryAttempt {
         savedReport.attempt(),
         savedReport.estimatedMs(),
         savedReport.estimatedP90Ms(),
-        end == null ? null : Objects.requireNonNullElse(deliveryMillis, end.actualMillis()),
+        end == null ? null : end.actualMillis() + delayMillis,
         rowCount,
         end == null ? null : end.error(),
         Stream.concat(summary.snapshots().stream(), listUnconfirmedProofs(summary).stream())
@@ -405,27 +457,14 @@ final class QueryAttempt {
       return;
     }
     CompletableFuture<?> lastReports = execution.finish();
-
-    var _ =
-        lastReports.thenRunAsync(
-            () -> {
-              QueryReport report = getReport();
-              QueryMetrics.recordOutcome(report);
-              var _ =
-                  services
-                      .queryLog()
-                      .finishQuery(report, resultNodes, inlineResult)
-                      .whenComplete((isAccepted, _) -> {
-                        isOutcomeCommitted = Boolean.TRUE.equals(isAccepted);
-                        publication.complete(report);
-                      });
-              try {
-                execution.recordWork(isLearningRequired);
-              } finally {
-                learning.complete(state == QueryState.SUCCEEDED);
-              }
-            },
-            Thread::startVirtualThread);
+    Thread.startVirtualThread(() -> {
+      try {
+        publisher.publishOutcome(this::getReport, lastReports, resultNodes, inlineResult);
+        execution.recordWork(isLearningRequired);
+      } finally {
+        learning.complete(state == QueryState.SUCCEEDED);
+      }
+    });
   }
 
   /**
@@ -441,12 +480,10 @@ final class QueryAttempt {
     if (outcome != null) {
       return false;
     }
-    // A SQL client also waits for the commit of the report, which the report cannot measure.
-    long commitMillis =
-        error == null && context.storedAttempt() == 0
-            ? services.queryLog().computeMinCommitMillis()
-            : 0;
-    outcome = new Outcome(state, error, outageMillis + getElapsedMillis() + commitMillis);
+    outcome = new Outcome(state, error, outageMillis + getElapsedMillis());
+    if (finishingWindow != null) {
+      var _ = finishingWindow.freezeMark();
+    }
     if (timeout != null) {
       timeout.close();
     }

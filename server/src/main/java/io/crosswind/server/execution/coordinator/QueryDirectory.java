@@ -1,16 +1,25 @@
 package io.crosswind.server.execution.coordinator;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.cluster.querylog.QueryListing;
 import io.crosswind.server.cluster.querylog.SavedQuery;
 import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.query.QueryReport;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -19,20 +28,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds and cancels the queries of any node. A final state is always read from the log, so that a
- * client never sees one that a takeover could replace.
+ * client never sees one that a takeover could replace. A query that the log has as finishing is
+ * reported as running only if its owner confirms that, because its client may have the answer.
  */
 public final class QueryDirectory {
   private static final Duration OWNER_TIMEOUT = Duration.ofSeconds(1);
   private static final long MAX_OWNER_WAIT_MILLIS = 1_000;
   private static final long LOG_POLL_MILLIS = 50;
 
+  /** Outlasts the detection of a silent owner and the delay of its takeover. */
+  private static final Duration FINISHING_TIMEOUT = Duration.ofSeconds(10);
+
   /** Asks a query's owner for its progress, after waiting up to {@code waitMillis} for its end. */
   record ProgressRequest(String id, long waitMillis) {}
 
-  /** {@code report} is null unless the query is running on the node that answers. */
+  /** {@code report} is null unless the node that answers has the requested report. */
   record ProgressResponse(@Nullable QueryReport report) {}
 
   record CancelRequest(String id) {}
+
+  /** The response is a {@link ProgressResponse} with the complete final report of the attempt. */
+  record StatisticsRequest(String id, int attempt) {}
+
+  /** The owner responds with those of the {@code ids} that are still running. */
+  record RunningIds(List<String> ids) {}
 
   private final CoordinatorServices services;
   private final Map<String, QueryAttempt> attempts = new ConcurrentHashMap<>();
@@ -45,13 +64,19 @@ public final class QueryDirectory {
     services
         .exchange()
         .registerCallHandler(CancelRequest.class, (_, request) -> cancelLocally(request.id()));
+    services
+        .exchange()
+        .registerCallHandler(StatisticsRequest.class, (_, request) -> getLocalStatistics(request));
+    services
+        .exchange()
+        .registerCallHandler(RunningIds.class, (_, request) -> selectRunningIds(request.ids()));
   }
 
-  /** Lists {@code attempt} until its final report is published. */
+  /** Lists {@code attempt} until the log has its complete final report. */
   void addAttempt(QueryAttempt attempt) {
     String id = attempt.getSavedReport().id();
     attempts.put(id, attempt);
-    var _ = attempt.getPublication().thenRun(() -> attempts.remove(id, attempt));
+    var _ = attempt.getTermination().thenRun(() -> attempts.remove(id, attempt));
   }
 
   List<QueryAttempt> listAttempts() {
@@ -71,26 +96,30 @@ public final class QueryDirectory {
     }
     boolean hasOwnerAnswered = true;
     while (true) {
-      Optional<QueryReport> saved =
+      SavedQuery saved =
           services
               .queryLog()
               .findQuery(id)
-              .map(SavedQuery::report)
-              .filter(report -> isUserVisible.test(report.formatOwnerKey()));
+              .filter(query -> isUserVisible.test(query.report().formatOwnerKey()))
+              .orElse(null);
+      if (saved == null) {
+        return Optional.empty();
+      }
+      if (saved.report().state().isFinal()) {
+        return Optional.of(
+            saved.hasPendingStatistics() ? fetchStatistics(saved.report()) : saved.report());
+      }
       long remainingMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
-      if (saved.isEmpty()
-          || saved.get().state().isFinal()
-          || (!hasOwnerAnswered && remainingMillis <= 0)) {
-        return saved;
+      if (!hasOwnerAnswered && remainingMillis <= 0 && !saved.isFinishing()) {
+        return Optional.of(saved.report());
       }
       if (!hasOwnerAnswered) {
-        Uninterruptibles.sleepUninterruptibly(
-            Duration.ofMillis(Math.min(LOG_POLL_MILLIS, remainingMillis)));
+        delayRetry(deadlineNanos, saved.report());
       }
       long ownerWaitMillis = Math.clamp(remainingMillis, 0, MAX_OWNER_WAIT_MILLIS);
       Optional<QueryReport> progress =
           callOwner(
-                  saved.get(),
+                  saved.report().node(),
                   new ProgressRequest(id, ownerWaitMillis),
                   ProgressResponse.class,
                   ownerWaitMillis)
@@ -102,25 +131,52 @@ public final class QueryDirectory {
     }
   }
 
+  /** See {@link io.crosswind.server.cluster.querylog.QueryLog#listRecentReports}. */
   List<QueryReport> listReports(@Nullable String user, int maxCount) {
-    return services.queryLog().listRecentReports(user, maxCount);
+    long startNanos = System.nanoTime();
+    QueryListing listing = services.queryLog().listRecentReports(user, maxCount);
+    // A query that becomes finishing later had no complete answer when this request began.
+    Set<String> unconfirmedIds = new HashSet<>(listing.finishingIds());
+    // These are awaited only once, because their owner may have lost them.
+    unconfirmedIds.addAll(listing.pendingStatisticsIds());
+    for (boolean isRetry = false; !unconfirmedIds.isEmpty(); isRetry = true) {
+      List<QueryReport> unconfirmed =
+          listing.reports().stream()
+              .filter(report -> unconfirmedIds.contains(report.id()))
+              .toList();
+      if (isRetry) {
+        delayRetry(startNanos, unconfirmed.getFirst());
+      }
+      fetchRunningIds(unconfirmed).forEach(unconfirmedIds::remove);
+      if (!unconfirmedIds.isEmpty()) {
+        listing = services.queryLog().listRecentReports(user, maxCount);
+        unconfirmedIds.retainAll(new HashSet<>(listing.finishingIds()));
+      }
+    }
+    return listing.reports();
   }
 
-  /** The owner publishes the cancellation with its stages; if it cannot, this node does. */
+  /**
+   * The owner publishes the cancellation with its stages; if it cannot, this node does. A finishing
+   * query is left to its owner, or to the takeover that makes it unknown.
+   */
   void cancelQuery(String id) {
+    long startNanos = System.nanoTime();
     for (Optional<SavedQuery> saved = services.queryLog().findQuery(id);
         saved.isPresent() && !saved.get().report().state().isFinal();
         saved = services.queryLog().findQuery(id)) {
       QueryReport report = saved.get().report();
-      if (callOwner(report, new CancelRequest(id), Boolean.class, MAX_OWNER_WAIT_MILLIS)
+      if (callOwner(report.node(), new CancelRequest(id), Boolean.class, MAX_OWNER_WAIT_MILLIS)
           .orElse(false)) {
         // The log has rejected the owner's cancellation if a handover or takeover came first.
         continue;
       }
+      if (saved.get().isFinishing()) {
+        delayRetry(startNanos, report);
+        continue;
+      }
       CompletableFuture<Boolean> isCancelled =
-          services
-              .queryLog()
-              .finishQuery(createFailedReport(report, QueryAttempt.CANCELLED), List.of());
+          services.queryLog().cancelQuery(createFailedReport(report, QueryAttempt.CANCELLED));
       Boolean result = isCancelled.copy().completeOnTimeout(null, 5, TimeUnit.SECONDS).join();
       if (result == null) {
         throw new QueryException(
@@ -166,16 +222,93 @@ public final class QueryDirectory {
         saved.access());
   }
 
+  /** Sleeps briefly. Throws a refusal from {@link #FINISHING_TIMEOUT} after {@code startNanos}. */
+  private static void delayRetry(long startNanos, QueryReport report) {
+    if (System.nanoTime() - startNanos > FINISHING_TIMEOUT.toNanos()) {
+      throw new QueryException(
+          QueryError.ofRefusal(
+              SqlState.CANNOT_CONNECT_NOW,
+              "query %s may have ended, but its node %s has not recorded the outcome"
+                  .formatted(report.id(), report.node()),
+              1_000));
+    }
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(LOG_POLL_MILLIS));
+  }
+
+  /** An owner that no longer has the attempt has appended the statistics, or has lost them. */
+  private QueryReport fetchStatistics(QueryReport logged) {
+    return callOwner(
+            logged.node(),
+            new StatisticsRequest(logged.id(), logged.attempt()),
+            ProgressResponse.class,
+            0)
+        .map(ProgressResponse::report)
+        .or(() -> services.queryLog().findQuery(logged.id()).map(SavedQuery::report))
+        .orElse(logged);
+  }
+
+  private List<String> fetchRunningIds(List<QueryReport> reports) {
+    List<CompletableFuture<Optional<RunningIds>>> calls =
+        reports.stream()
+            .collect(groupingBy(QueryReport::node, mapping(QueryReport::id, toList())))
+            .entrySet()
+            .stream()
+            .map(owner ->
+                startOwnerCall(
+                    owner.getKey(), new RunningIds(owner.getValue()), RunningIds.class, 0))
+            .toList();
+    return calls.stream()
+        .flatMap(call -> call.join().stream())
+        .flatMap(running -> running.ids().stream())
+        .toList();
+  }
+
   private <R> Optional<R> callOwner(
-      QueryReport report, Object request, Class<R> responseType, long waitMillis) {
-    if (!services.membership().isAlive(report.node())) {
-      return Optional.empty();
+      String node, Object request, Class<R> responseType, long waitMillis) {
+    return startOwnerCall(node, request, responseType, waitMillis).join();
+  }
+
+  private <R> CompletableFuture<Optional<R>> startOwnerCall(
+      String node, Object request, Class<R> responseType, long waitMillis) {
+    if (!services.membership().isAlive(node)) {
+      return CompletableFuture.completedFuture(Optional.empty());
     }
     return services
         .exchange()
-        .call(report.node(), request, responseType, OWNER_TIMEOUT.plusMillis(waitMillis))
-        .handle((response, _) -> Optional.ofNullable(response))
+        .call(node, request, responseType, OWNER_TIMEOUT.plusMillis(waitMillis))
+        .handle((response, _) -> Optional.ofNullable(response));
+  }
+
+  private ProgressResponse getLocalStatistics(StatisticsRequest request) {
+    QueryAttempt attempt = attempts.get(request.id());
+    if (attempt == null
+        || attempt.getSavedReport().attempt() != request.attempt()
+        || !awaitPublication(attempt, OWNER_TIMEOUT.toMillis() / 2)) {
+      return new ProgressResponse(null);
+    }
+    return new ProgressResponse(attempt.getPublication().join());
+  }
+
+  /** Waits briefly for the log to have the final reports of the other {@code ids}. */
+  private RunningIds selectRunningIds(List<String> ids) {
+    Map<Boolean, List<QueryAttempt>> attemptsByIsRunning =
+        ids.stream()
+            .map(attempts::get)
+            .filter(Objects::nonNull)
+            .collect(partitioningBy(QueryAttempt::isRunning));
+    CompletableFuture<?>[] terminations =
+        attemptsByIsRunning.getOrDefault(false, List.of()).stream()
+            .map(QueryAttempt::getTermination)
+            .toArray(CompletableFuture<?>[]::new);
+    Timeouts.completeOnTimeout(
+            CompletableFuture.allOf(terminations).thenApply(_ -> true),
+            false,
+            OWNER_TIMEOUT.dividedBy(2))
         .join();
+    return new RunningIds(
+        attemptsByIsRunning.getOrDefault(true, List.of()).stream()
+            .map(attempt -> attempt.getSavedReport().id())
+            .toList());
   }
 
   private ProgressResponse getLocalProgress(ProgressRequest request) {

@@ -65,7 +65,7 @@ final class StreamedQuery implements RunningQuery {
 
   @Override
   public QueryReport getReport() {
-    return attempt.getReport();
+    return attempt.getClientReport();
   }
 
   @Override

@@ -31,7 +31,10 @@ public final class ApiJson {
     // A client's clock may differ from the cluster's.
     long elapsedMillis =
         Objects.requireNonNullElse(
-            report.actualMs(), Math.max(0, System.currentTimeMillis() - report.submittedEpochMs()));
+            report.actualMs(),
+            report.state().isFinal()
+                ? 0
+                : Math.max(0, System.currentTimeMillis() - report.submittedEpochMs()));
     long remainingMillis =
         report.state().isFinal()
             ? 0

@@ -124,7 +124,7 @@ class ClusterStateTest {
     state.executeCommand(new Command.AdvanceClock(5_000, 1_000));
     state.executeCommand(
         new Command.Finish(
-            createReport("q0", "n0", 1, QueryState.SUCCEEDED), List.of(), null, null));
+            createReport("q0", "n0", 1, QueryState.SUCCEEDED), List.of(), null, null, false));
 
     state.executeCommand(new Command.AdvanceClock(6_000, 1_000));
     assertThat(state.findQuery("q0")).isPresent();
@@ -209,10 +209,10 @@ class ClusterStateTest {
     saveFinishedQuery(state, "new", "nog", "x".repeat(10_000));
     MoreFiles.deleteDirectoryContents(directory.resolve("0"), RecursiveDeleteOption.ALLOW_INSECURE);
 
-    assertThat(state.listRecentReports("bob", 1_000))
+    assertThat(state.listRecentReports("bob", 1_000).reports())
         .extracting(QueryReport::id)
         .containsExactly("small");
-    assertThat(state.listRecentReports(null, 2))
+    assertThat(state.listRecentReports(null, 2).reports())
         .extracting(report -> report.sql().length())
         .containsExactly(4_096, 8);
   }
@@ -244,10 +244,10 @@ class ClusterStateTest {
     saveFinishedQuery(state, "newest", "analyst", "SELECT 1");
     saveFinishedQuery(state, "other", "bob", "SELECT 1");
 
-    assertThat(state.listRecentReports("analyst", 1))
+    assertThat(state.listRecentReports("analyst", 1).reports())
         .extracting(QueryReport::id)
         .containsExactly("newest", "running");
-    assertThat(state.listRecentReports("bob", 1))
+    assertThat(state.listRecentReports("bob", 1).reports())
         .extracting(QueryReport::id)
         .containsExactly("other");
   }

@@ -148,7 +148,7 @@ class LogRecoveryTest extends LogRecoveryFixture {
     for (int count = 1; count <= 5; count++) {
       saveQuery("n0", "q" + count, "SELECT 1");
       for (String node : VOTERS) {
-        assertThat(cluster.getLog(node).listRecentReports(null, 100)).hasSize(count);
+        assertThat(cluster.getLog(node).listRecentReports(null, 100).reports()).hasSize(count);
       }
     }
   }

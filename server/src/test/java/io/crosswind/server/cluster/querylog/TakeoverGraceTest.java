@@ -53,7 +53,7 @@ class TakeoverGraceTest {
   }
 
   private static List<String> listTakenOverIds(QueryLog log) {
-    return log.listRecentReports(null, 10).stream()
+    return log.listRecentReports(null, 10).reports().stream()
         .filter(report -> report.attempt() > 1)
         .map(QueryReport::id)
         .toList();
