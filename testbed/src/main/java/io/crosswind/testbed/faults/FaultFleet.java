@@ -1,5 +1,7 @@
 package io.crosswind.testbed.faults;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.crosswind.testbed.fleet.ClusterSpec;
 import io.crosswind.testbed.fleet.FleetSpec;
 import io.crosswind.testbed.fleet.Layout;
@@ -11,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The regions, sources and tables of a fault run. */
 final class FaultFleet {
@@ -24,16 +27,25 @@ final class FaultFleet {
               .toList(),
           new VersionedTable("registry", "owners", VersionedTable.OWNER_COUNT));
 
+  /** Two sources have a replica in the home region, where reading it is the faster choice. */
+  private static final List<SourceSpec> SOURCES =
+      List.of(
+          new SourceSpec("bank_east", "east"),
+          new SourceSpec("bank_west", "west"),
+          new SourceSpec("bank_south", "south").withReplica("bank_south_r1", "east"),
+          new SourceSpec("registry", "west").withReplica("registry_r1", "east"));
+
   private FaultFleet() {}
 
-  /** Two sources have a replica in the home region, where reading it is the faster choice. */
+  static Set<String> listReplicatedSources() {
+    return SOURCES.stream()
+        .filter(source -> !source.replicas().isEmpty())
+        .map(SourceSpec::name)
+        .collect(toSet());
+  }
+
   static FleetSpec createFleetSpec(Path logDirectory) {
-    return FleetSpec.builder(
-            List.of(
-                new SourceSpec("bank_east", "east"),
-                new SourceSpec("bank_west", "west"),
-                new SourceSpec("bank_south", "south").withReplica("bank_south_r1", "east"),
-                new SourceSpec("registry", "west").withReplica("registry_r1", "east")))
+    return FleetSpec.builder(SOURCES)
         .setTopology(Topology.createUniform(REGIONS, new LinkConditions(80, 4, 0, 100)))
         .setSimulatesWan(true)
         .setPostgresSettings(

@@ -120,7 +120,8 @@ final class FaultRun implements AutoCloseable {
     }
     writerClients.forEach(BackgroundClient::close);
     histories.forEach(history -> history.checkUnknownOutcome(timeline));
-    histories.forEach(new SnapshotChecker(writers)::checkSnapshots);
+    histories.forEach(
+        new SnapshotChecker(writers, FaultFleet.listReplicatedSources())::checkSnapshots);
     return new FaultSummary(histories, timeline.getEntries(), log.getViolations());
   }
 

@@ -7,12 +7,13 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Compares the versions that an answer shows with the query's reported snapshots. It runs after the
  * writers have stopped, when the transaction ID of every version is settled.
  */
-record SnapshotChecker(Map<VersionedTable, TableWriter> writers) {
+record SnapshotChecker(Map<VersionedTable, TableWriter> writers, Set<String> replicatedSources) {
   /** PostgreSQL's {@code xmin:xmax:xip,...}. */
   record Snapshot(long xmin, long xmax, List<Long> inProgressIds) {
     static Snapshot parse(String text) {
@@ -37,8 +38,20 @@ record SnapshotChecker(Map<VersionedTable, TableWriter> writers) {
 
   void checkSnapshots(QueryHistory history) {
     QueryHistory.FinalReport report = history.getFinalReport();
-    // An unknown query has lost its snapshots with its coordinator.
-    if (report == null || report.isUnknown()) {
+    if (report == null) {
+      return;
+    }
+    if (report.isUnknown()) {
+      // The snapshots were lost with the coordinator, so any replica may have been read.
+      history
+          .getAnswerVersions()
+          .forEach((table, version) ->
+              checkFreshness(
+                  history,
+                  table,
+                  version,
+                  replicatedSources.contains(table.source()),
+                  table.source()));
       return;
     }
     history
@@ -73,19 +86,25 @@ record SnapshotChecker(Map<VersionedTable, TableWriter> writers) {
           Promise.REPORTED_SNAPSHOT,
           "the rows include transaction %s and not %s, unlike %s".formatted(lastId, nextId, entry));
     }
+    checkFreshness(history, table, version, isReplica, entry.toString());
+  }
+
+  private void checkFreshness(
+      QueryHistory history, VersionedTable table, long version, boolean isReplica, String origin) {
+    TableWriter writer = requireNonNull(writers.get(table));
     if (isReplica
         && writer.wasCommittedBefore(
             version + 1, history.submitNanos - FaultFleet.MAX_REPLICA_LAG.toNanos())) {
       history.reportViolation(
           Promise.REPLICA_LAG,
-          "rows older than %s from %s".formatted(FaultFleet.MAX_REPLICA_LAG, entry));
+          "rows older than %s from %s".formatted(FaultFleet.MAX_REPLICA_LAG, origin));
     }
     long minimumVersion = requireNonNull(history.minimumVersions.get(table));
     if (!isReplica && version < minimumVersion) {
       history.reportViolation(
           Promise.FRESH_SNAPSHOT,
           "version %d was committed before submission, but the rows show %d from %s"
-              .formatted(minimumVersion, version, entry));
+              .formatted(minimumVersion, version, origin));
     }
   }
 }

@@ -147,7 +147,7 @@ class QueryHistoryTest {
 
   @Test
   void rejectsStaleRowsAndASnapshotThatSawAnotherState() throws SQLException {
-    var checker = new SnapshotChecker(Map.of(ACCOUNTS, WRITER));
+    var checker = new SnapshotChecker(Map.of(ACCOUNTS, WRITER), Set.of());
     String snapshot = readRows("SELECT pg_current_snapshot()").getFirst();
     List<String> rows = readRows(EXPORT.sql());
     checker.checkSnapshots(createAnsweredHistory(rows, snapshot));
@@ -159,6 +159,20 @@ class QueryHistoryTest {
 
     assertThat(log.getViolations())
         .containsExactly(Promise.FRESH_SNAPSHOT, Promise.REPORTED_SNAPSHOT);
+  }
+
+  @Test
+  void rejectsStaleRowsOfAnUnknownQuery() throws SQLException {
+    var checker = new SnapshotChecker(Map.of(ACCOUNTS, WRITER), Set.of());
+    List<String> staleRows = readRows(EXPORT.sql());
+    WRITER.execute(connection);
+    for (List<String> rows : List.of(readRows(EXPORT.sql()), staleRows)) {
+      QueryHistory history = createHistory(EXPORT);
+      history.observeReport("node", createFailedReport("40003").put("state", "unknown"));
+      history.observeRows("node", rows);
+      checker.checkSnapshots(history);
+    }
+    assertThat(log.getViolations()).containsExactly(Promise.FRESH_SNAPSHOT);
   }
 
   private QueryHistory createAnsweredHistory(List<String> rows, String snapshot) {
