@@ -6,7 +6,7 @@ An independent reading of the changes since 0.3.0, and ordinary operations on re
 
 | Fault | How it showed | Outcome |
 |---|---|---|
-| A plain `cp` of the users file failed requests | 184 of 3,845 queries got 57P03 during 450 copies, because `cp` empties the file first. A longer prefix withdrew grants for a moment. | A lookup reads an incomplete file again for up to a second. Using the previous users meanwhile was rejected: a stalled copy would delay a revocation. |
+| A plain `cp` of the users file failed requests | 184 of 3,845 queries got 57P03 during 450 copies, because `cp` empties the file first. A longer prefix withdrew grants for a moment. | A lookup reads an incomplete file again for up to a second. The same 450 copies then failed none of 1,944. Using the previous users meanwhile was rejected: a stalled copy would delay a revocation. |
 | A restarted node ran a query with a revoked grant | On a busy machine, it reached its running peers only after the 3 s that logins wait. The query was authorized, waited for a quorum, and then ran. | A query of a source is authorized only once the node has compared its file while a leader was known. A longer timeout would only move the window. Logins keep the 3 s, so results stay readable without a quorum. |
 | Two of three voters had no quorum | One was down while the other was added, and the third then died. Ratis refuses a candidate that its own configuration does not list. | Open, and nothing is lost. A fix must store a vote behind Ratis's back. `electsAVoterThatWasAddedWhileTheOtherLiveVoterWasDown`. |
 
