@@ -12,6 +12,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Checking the promises after the optimizer and the engine were replaced](exactness-faults-on-the-algebra.md)
 - [An independent check of answers and promises](exactness-independent-check.md)
 - [Finding wrong answers with generated queries](exactness-query-generator.md)
+- [Values whose output text is another value](exactness-text-forms.md)
 - [Analyzing SQL in the private PostgreSQL](local-analysis.md)
 - [Typed rows from the source to the client](typed-rows.md)
 
@@ -19,14 +20,14 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [The logical rules](logical-rules.md)
 - [An optimizer on a typed algebra](optimizer.md)
+- [One constant evaluator](planner-constant-evaluation.md)
 - [Reading a key range before its keys are known](planner-key-range-prediction.md)
 - [Late fetch, gateway filters and skewed lookups](planner-late-fetch-and-gateway-filters.md)
+- [Named rules and plan validation](planner-plan-validation.md)
 - [Semi-join reductions as optional conjuncts](planner-reductions.md)
 - [Searching plans in a few milliseconds](planner-search.md)
 - [How the planner represents SQL](planner-sql-representation.md)
 - [The order of a top-level `UNION ALL`](planner-union-order.md)
-- [Named rules and plan validation](planner-plan-validation.md)
-- [One constant evaluator](planner-constant-evaluation.md)
 - [Planning time](planning-time.md)
 
 ## Cost model
@@ -65,12 +66,16 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Sources
 
+- [One connection budget for each server instance](source-connection-budget.md)
 - [Detecting DDL under a snapshot](source-ddl-checks.md)
 - [Fencing gateways, and noticing restarts](source-fencing.md)
+- [A silently lost worker connection](source-lost-connections.md)
 - [Merging the scans of one dashboard](source-merged-scans.md)
 - [Results from distant servers](source-packed-rows.md)
 - [Slots, and several statements on one connection](source-pipelining.md)
 - [One scan schedule for each server](source-scan-schedule.md)
+- [Which server a connection has reached](source-server-instance.md)
+- [A source's settings](source-settings.md)
 - [One snapshot for each source, at no extra round trip](source-snapshots.md)
 - [Splitting key lookups over connections](source-splitting.md)
 
@@ -79,15 +84,18 @@ Each file records one design decision: the problem, the options with their numbe
 - [Importing and merging schemas](catalog-import.md)
 - [Sources that have grown apart](catalog-mapping.md)
 - [What the catalog may assume about a source](catalog-proofs.md)
+- [A column that one source renames or drops](catalog-renamed-columns.md)
 - [Stale and missing statistics](catalog-statistics.md)
 
 ## Cluster and transport
 
 - [Encoding batches for the WAN](batch-encoding.md)
+- [The final commit of a SQL query](cluster-finishing-record.md)
 - [The CPU of an idle node, and of the query log](cluster-idle-cpu.md)
 - [The query log](cluster-query-log.md)
 - [Nodes that fail without exiting, and faults that end soon](cluster-sick-nodes.md)
 - [Takeover](cluster-takeover.md)
+- [Telling a diverged log from the current one after a change of voters](cluster-voter-history.md)
 - [A schema for messages and stored records](exchange-schema.md)
 - [Transfers over slow links](exchange-slow-links.md)
 - [The transport between nodes](exchange-transport.md)
@@ -96,11 +104,13 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Grants in the catalog, and the system tables](clients-catalog-and-grants.md)
 - [Saying why a query was slow](clients-console.md)
+- [What a saved view or temporary table depends on](clients-dependencies.md)
 - [Large exports](clients-export.md)
 - [The CPU of a lookup over HTTP](clients-http-lookups.md)
 - [Keeping one user from stopping a node](clients-isolation.md)
 - [Serving the PostgreSQL protocol](clients-protocol.md)
 - [Temporary tables](clients-temporary-tables.md)
+- [`now()` in a transaction](clients-transaction-time.md)
 - [Views as grants, and views that users save](clients-views.md)
 - [What TLS costs on the main job](security-tls-cost.md)
 
@@ -113,10 +123,6 @@ Each file records one design decision: the problem, the options with their numbe
 - [Sources larger than memory](scale-large-sources.md)
 - [Load and source count on separate machines](scale-separate-machines.md)
 
-## Code structure
-
-- [Packages and classes with one job](code-packages.md)
-
 ## Benchmarks, testbed and tests
 
 - [The freight benchmark's last full record](benchmark-freight.md)
@@ -128,6 +134,10 @@ Each file records one design decision: the problem, the options with their numbe
 - [The fault checker](testbed-fault-checker.md)
 - [Detecting growth in a long run](testbed-soak.md)
 - [The simulated WAN](testbed-wan.md)
+
+## Code structure
+
+- [Packages and classes with one job](code-packages.md)
 
 ## Reviews and verdicts on suspected bugs
 
@@ -143,5 +153,6 @@ Each file records one design decision: the problem, the options with their numbe
 - [Leads from the independent tests of plan switches](leads-switching.md)
 - [Review of the tests that lost lines since 0.2.0](review-changed-tests.md)
 - [The manual of 0.3.0 against the promises of 0.2.0](review-promises.md)
-- [The SQL refusals and limits of 0.4.0](review-sql-limits.md)
-- [Recovery, users and configuration in 0.4.0: faults, and verdicts on the limits](review-recovery-limits.md)
+- [Review of the log's recovery, results, users and configuration for 0.4.0](review-recovery-limits.md)
+- [Review of source connections](review-source-connections.md)
+- [A review of the SQL refusals and limits of 0.4.0](review-sql-limits.md)

@@ -41,19 +41,23 @@ What remains: a coordinator that has completed an answer, has had no quorum sinc
 
 ## Measurements
 
-**These are weak.** Sources and nodes had 3 cores of a shared machine with a load average of about 100, and each version ran once.
+Logistics at scale 0.5, 5 sources, 12,000 queries an hour for 50 s, shifting conditions, BBR. `f9231743` and the mark alone on top of it ran alternately on seeds 41, 42 and 43, on an
+otherwise idle machine with 32 cores. The two layouts ran side by side, each with 5 cores for sources and 10 for nodes. Each cell has 482 queries, and every answer was right.
 
 ```sh
-bin/crosswind-testbed benchmark --sources 5 --scale 0.02 --congestion-control bbr --scenario serial --serial-count 15 \
-  --template lookup.inner_join --warmup-s 5 --seed 41 \
+bin/crosswind-testbed benchmark --sources 5 --scale 0.5 --congestion-control bbr --rate 12000 --duration-s 50 --warmup-s 20 --seed 41 \
   --engine regional:home=../old:name=before,regional:name=after,near_quorum:home=../old:name=near
 ```
 
-| 15 serial lookups, all answers right | p50 ms | Slowest ms | Median estimate error |
-|---|---|---|---|
-| Before | 476 | 640 | 7.5% |
-| With the mark | 416 | 742 | 9.5% |
-| Before, with two voters in the clients' region (`near_quorum`) | The run was stopped during its start | | |
+| | p50 ms | p99 slowdown | Median estimate error, % | Node CPU s |
+|---|---|---|---|---|
+| Before | 424, 424, 429 | 3.9, 3.9, 3.3 | 4.2, 3.6, 3.9 | 57, 47, 37 |
+| Two voters in the clients' region (`near_quorum`) | 370, 380, 370 | 3.8, 3.7, 3.1 | 6.4, 6.2, 5.1 | 68, 61, 48 |
+| **The mark** | 346, 352, 361 | 3.7, 4.1, 3.0 | 3.0, 3.5, 2.9 | 54, 48, 40 |
+| Both | 351, 355, 361 | 3.0, 3.7, 3.0 | 2.8, 2.8, 2.9 | 64, 54, 49 |
+
+The mark gains 68 to 78 ms at the median, and the near quorum 44 to 59 ms; it adds nothing to the mark. Neither moves the tail beyond the noise, since the tail is dependent round trips.
+A first attempt, 15 serial lookups on 3 cores at a load average of 100, gave 476 and 416 ms.
 
 A commit between two voters of one region took 12 ms in the earlier analysis, so `near_quorum` should keep that much of the 78 ms. A
 prototype that only skipped the wait took the median of the shifting trace from 433 to 350 ms. A shifting trace at 9,000 queries an hour
