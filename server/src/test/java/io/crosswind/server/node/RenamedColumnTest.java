@@ -17,7 +17,7 @@ class RenamedColumnTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   /** Three voters keep their quorum when one loses its disk. */
-  private static final List<Integer> NODE_INDEXES = List.of(0, 1, 2);
+  private static final List<Integer> ALL_NODES = List.of(0, 1, 2);
 
   private static final List<String> TABLE_NAMES =
       List.of("renamed", "restarted", "unproven", "mapped", "copied", "extended");
@@ -39,7 +39,7 @@ class RenamedColumnTest {
 
   @BeforeAll
   static void startCluster() throws IOException {
-    cluster = TestCluster.startUnshared(NODE_INDEXES.size());
+    cluster = TestCluster.startUnshared(ALL_NODES.size());
     for (String source : List.of("crm", "sales")) {
       for (String table : TABLE_NAMES) {
         executeSql(
@@ -51,7 +51,7 @@ class RenamedColumnTest {
                 .formatted(table, source));
       }
     }
-    for (int nodeIndex : NODE_INDEXES) {
+    for (int nodeIndex : ALL_NODES) {
       cluster.updateConfig(nodeIndex, RenamedColumnTest::addTables);
     }
     for (String table : TABLE_NAMES) {
@@ -81,12 +81,12 @@ class RenamedColumnTest {
 
   @Test
   void keepsAColumnThatWasDroppedWhileTheNodesWereStopped() throws IOException {
-    NODE_INDEXES.forEach(cluster::stopNode);
+    ALL_NODES.forEach(cluster::stopNode);
     executeSql("crm", "ALTER TABLE restarted DROP COLUMN status");
     MoreFiles.deleteRecursively(
         cluster.getDataDirectory(0).resolve("catalog"), RecursiveDeleteOption.ALLOW_INSECURE);
 
-    for (int nodeIndex : NODE_INDEXES) {
+    for (int nodeIndex : ALL_NODES) {
       cluster.startNode(nodeIndex, RenamedColumnTest::addTables);
     }
 
@@ -162,7 +162,7 @@ class RenamedColumnTest {
   }
 
   private static void waitForResult(String sql, String expectedPattern) {
-    for (int nodeIndex : NODE_INDEXES) {
+    for (int nodeIndex : ALL_NODES) {
       await()
           .atMost(TIMEOUT)
           .untilAsserted(
