@@ -123,6 +123,30 @@ public record QueryReport(
         QueryAccess.UNKNOWN);
   }
 
+  /** Returns this report with the {@code stages} and {@code sourceMs} of {@code later}. */
+  public QueryReport withStatistics(QueryReport later) {
+    return new QueryReport(
+        id,
+        user,
+        sql,
+        submittedEpochMs,
+        state,
+        node,
+        attempt,
+        estimatedMs,
+        estimatedP90Ms,
+        actualMs,
+        rowCount,
+        error,
+        snapshots,
+        later.stages,
+        switches,
+        later.sourceMs,
+        skippedSources,
+        remainingMs,
+        access);
+  }
+
   /** See {@link QueryAccess#formatOwnerKey}. */
   public String formatOwnerKey() {
     return QueryAccess.formatOwnerKey(user, access.accountId());

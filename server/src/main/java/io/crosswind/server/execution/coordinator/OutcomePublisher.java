@@ -57,7 +57,9 @@ final class OutcomePublisher {
         log.finishQuery(firstReport, resultNodes, inlineResult, !isComplete)
             .whenComplete((isAccepted, _) -> acceptance.complete(Boolean.TRUE.equals(isAccepted)));
     lastReports.join();
-    QueryReport report = isComplete ? firstReport : reportSupplier.get();
+    // A late report may add a switch, but only statistics can be appended in the log.
+    QueryReport report =
+        isComplete ? firstReport : firstReport.withStatistics(reportSupplier.get());
     QueryMetrics.recordOutcome(report);
     var _ =
         acceptance
