@@ -12,6 +12,6 @@ A binding has the first source's labels by ID, and names the other sources that 
 
 **Open.** If the enum has also gained or renamed a label since the view was saved, or a source other than the first lacks a label of the merged enum, the new OIDs cannot be told from a rename that reuses the name. The view then fails until it is replaced.
 
-**Test.** `RestoredEnumTest`; its `viewSurvivesARestoreWithALabelAddedSinceItWasSaved` is expected to fail.
+**Test.** `RestoredEnumTest`; its `viewSurvivesARestoreWithALabelAddedSinceItWasSaved` and `viewSurvivesARestoreOfASecondSourceWithFewerLabels` are expected to fail.
 
 **Cost.** None.

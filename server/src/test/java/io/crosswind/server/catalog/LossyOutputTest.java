@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.util.PGBinaryObject;
 import org.postgresql.util.PGobject;
 
@@ -48,6 +49,7 @@ class LossyOutputTest {
           (3, NULL, NULL), (4, '', '977143645202?')) AS v (id, pattern, journal);
       CREATE TABLE generated AS SELECT id, pattern FROM unnest(ARRAY[{patterns}]::tsquery[]) WITH ORDINALITY v (pattern, id);
       CREATE TABLE segments AS SELECT '1 .. 3.1234567'::seg AS span;
+      CREATE TABLE unparsable AS SELECT '(exists($)).type()'::jsonpath AS path, circle(point(0, 0), -1) AS shape;
       CREATE VIEW recent AS SELECT id FROM patterns WHERE pattern = 'x & (y & z)' AND now() > '2020-01-01';
       """;
 
@@ -115,6 +117,22 @@ class LossyOutputTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "PostgreSQL's output omits the parentheses, and is invalid input",
+      withExceptions = AssertionError.class)
+  void transfersAJsonpathWithAMethodOfAPredicate() throws SQLException {
+    assertTransferMatchesPostgres("path");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PostgreSQL's input function refuses a negative radius",
+      withExceptions = AssertionError.class)
+  void transfersACircleOfNegativeRadius() throws SQLException {
+    assertTransferMatchesPostgres("shape");
+  }
+
+  @Test
   void temporaryTableAndSavedViewKeepValues() throws SQLException {
     try (Connection connection = node.connect("");
         var statement = connection.createStatement()) {
@@ -169,6 +187,12 @@ class LossyOutputTest {
             .startsWith("2");
       }
     }
+  }
+
+  /** The array has a value of each source, so every plan transfers and parses one. */
+  private void assertTransferMatchesPostgres(String column) throws SQLException {
+    queryMatchesPostgres(
+        "SELECT ARRAY[x.%1$s, y.%1$s] FROM a.unparsable x, b.unparsable y".formatted(column));
   }
 
   /** Returns the ID and the transferred bytes of the pattern that equals a parameter. */

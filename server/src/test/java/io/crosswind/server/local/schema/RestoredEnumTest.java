@@ -98,6 +98,18 @@ class RestoredEnumTest {
         .isEqualTo(AVAILABLE);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a binding does not record which labels such a source had",
+      withExceptions = AssertionError.class)
+  void viewSurvivesARestoreOfASecondSourceWithFewerLabels() {
+    assertThat(
+            describeView(
+                createSharedCatalog(Map.of(16387, "new", 16386, "sent")),
+                createSharedCatalog(Map.of(16386, "new", 16388, "sent"))))
+        .isEqualTo(AVAILABLE);
+  }
+
   private String describeView(Map<String, String> currentLabels) {
     return describeView(
         createCatalog(List.copyOf(SAVED_LABELS.values()), SAVED_LABELS),
