@@ -25,6 +25,7 @@ The first four were reasoned about, not built.
 - If several sessions all have one role, the default stays within its `CONNECTION LIMIT`. Under a limit
   of 30, ten of 12 databases took 2 or 3 connections, and two had no worker and failed with 53300. A
   single session needs no such rule: it works with the connections that it gets.
+  `crosswind check` applies the same rule. With several roles, no limit is applied (an open bug).
 - Three quarters are guaranteed in equal shares, at least 3 for each session if that fits. They are
   never lent, so each database makes progress whatever the others do: that rules out deadlock. The
   rest is lent by max-min fairness. Of 50, each of 12 databases has 3, and a busy one up to 16.

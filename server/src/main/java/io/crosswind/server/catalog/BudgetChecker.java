@@ -2,12 +2,15 @@ package io.crosswind.server.catalog;
 
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.scheduling.ConnectionBudget;
+import io.crosswind.server.source.SchemaReader.LimitedRole;
 import io.crosswind.server.source.SchemaReader.ServerCapacity;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -22,21 +25,38 @@ final class BudgetChecker {
       Function<String, @Nullable ServerCapacity> capacityFinder,
       CheckReport report) {
     Map<ServerCapacity, List<ServerConfig>> groups = new LinkedHashMap<>();
+    Map<String, LimitedRole> limitedRolesByServer = new HashMap<>();
     for (ServerConfig server : servers) {
       ServerCapacity capacity = capacityFinder.apply(server.name());
       if (capacity != null) {
-        groups.computeIfAbsent(capacity, _ -> new ArrayList<>()).add(server);
+        groups.computeIfAbsent(capacity.withoutRole(), _ -> new ArrayList<>()).add(server);
+        if (capacity.limitedRole() != null) {
+          limitedRolesByServer.put(server.name(), capacity.limitedRole());
+        }
       }
     }
     groups.forEach((capacity, group) -> {
       if (group.size() > 1) {
-        reportBudget(capacity, group, report);
+        reportBudget(capacity, findCommonRole(group, limitedRolesByServer), group, report);
       }
     });
   }
 
+  /** Gateways apply a role's connection limit only if all sessions of the server have that role. */
+  private static @Nullable LimitedRole findCommonRole(
+      List<ServerConfig> group, Map<String, LimitedRole> limitedRolesByServer) {
+    LimitedRole role = limitedRolesByServer.get(group.getFirst().name());
+    return group.stream()
+            .allMatch(server -> Objects.equals(role, limitedRolesByServer.get(server.name())))
+        ? role
+        : null;
+  }
+
   private static void reportBudget(
-      ServerCapacity capacity, List<ServerConfig> group, CheckReport report) {
+      ServerCapacity capacity,
+      @Nullable LimitedRole commonRole,
+      List<ServerConfig> group,
+      CheckReport report) {
     ConnectionBudget.Settings settings =
         group.stream()
             .map(server -> new ConnectionBudget.Settings(1, server.maxConnections()))
@@ -48,7 +68,9 @@ final class BudgetChecker {
         (int) group.stream().filter(server -> server.formatEndpoint().equals(endpoint)).count();
     var budget =
         new ConnectionBudget(
-            capacity.maxConnections(),
+            commonRole == null
+                ? capacity.maxConnections()
+                : (int) Math.min(capacity.maxConnections(), 2L * commonRole.connectionLimit()),
             capacity.canShareSnapshots(),
             new ConnectionBudget.Settings(endpointSessionCount, settings.maxConnections()),
             0,

@@ -5,18 +5,33 @@ import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what the catalog needs to know about one server. Each method costs one round trip. */
 public interface SchemaReader {
   /** Values that change whenever the definitions or the statistics of the tables do. */
   record SchemaDigest(String definitions, String statistics) {}
 
-  /** What decides a server's connection budget. {@code maxConnections} is the server's own. */
+  /** A login role with a {@code CONNECTION LIMIT} that applies to it. */
+  record LimitedRole(String name, int connectionLimit) {}
+
+  /**
+   * What decides a server's connection budget.
+   *
+   * @param maxConnections the server's own {@code max_connections}
+   * @param limitedRole the reader's role, or null if it has no connection limit
+   */
   record ServerCapacity(
       ServerInstance instance,
       int maxConnections,
       boolean canShareSnapshots,
-      boolean isInRecovery) {}
+      boolean isInRecovery,
+      @Nullable LimitedRole limitedRole) {
+    /** Returns the part that is equal for all roles of a server. */
+    public ServerCapacity withoutRole() {
+      return new ServerCapacity(instance, maxConnections, canShareSnapshots, isInRecovery, null);
+    }
+  }
 
   /** {@code trustsStatistics} takes the catalog's table sizes as they are. */
   SchemaDigest readDigest(boolean trustsStatistics);

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The connection budget of a server with twelve databases and {@code max_connections = 100}. */
 @Tag("slow")
@@ -249,11 +250,51 @@ class SharedServerTest {
         .contains("12 sources and replicas share one server", "at least 25", "errors: 1");
   }
 
+  @Test
+  void checkReportsABudgetWithinTheConnectionLimitOfACommonRole() throws IOException {
+    assertThat(formatLimitedRoleReport(6, 19))
+        .contains("a budget of 19 connections, of which each is guaranteed 3", "errors: 0");
+    assertThat(formatLimitedRoleReport(6, 12))
+        .contains("budget of 12 connections", "serves only 5", "errors: 1");
+  }
+
+  @Test
+  void checkGroupsTheSourcesOfSeveralRoles() throws IOException {
+    assertThat(formatLimitedRoleReport(DATABASE_COUNT, 40))
+        .containsOnlyOnce("a budget of ")
+        .contains("a budget of 50 connections");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the budget ignores a role's connection limit unless all sources have that role",
+      withExceptions = AssertionError.class)
+  void guaranteesStayWithinTheConnectionLimitOfOneOfSeveralRoles() throws IOException {
+    // The role's 6 sources cannot have 3 connections each.
+    assertThat(formatLimitedRoleReport(DATABASE_COUNT, 15)).doesNotContain("each is guaranteed 3");
+  }
+
+  /** Sets {@code connectionLimit} for the role of the first 6 sources during the check. */
+  private String formatLimitedRoleReport(int sourceCount, int connectionLimit) throws IOException {
+    // The backends of an earlier check count toward the limit until they have exited.
+    waitUntil(() -> countConnections() == 0);
+    server.executeScript("postgres", "ALTER ROLE reader CONNECTION LIMIT " + connectionLimit);
+    try {
+      return formatCheckReport(sourceCount, "");
+    } finally {
+      server.executeScript("postgres", "ALTER ROLE reader CONNECTION LIMIT -1");
+    }
+  }
+
   private String formatCheckReport(String sourceKeys) throws IOException {
+    return formatCheckReport(DATABASE_COUNT, sourceKeys);
+  }
+
+  private String formatCheckReport(int sourceCount, String sourceKeys) throws IOException {
     var report = new CheckReport();
     new SourceChecker(
             new PostgresDriver(_ -> null),
-            createConfig(0, DATABASE_COUNT, server.getPort(), _ -> sourceKeys),
+            createConfig(0, sourceCount, server.getPort(), _ -> sourceKeys),
             report)
         .checkSources();
     return report.formatReport();

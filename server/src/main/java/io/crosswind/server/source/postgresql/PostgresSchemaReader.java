@@ -151,13 +151,20 @@ record PostgresSchemaReader(
   @Override
   public ServerCapacity readCapacity() {
     List<CommandResult> results =
-        executeCommands(LoginState.createCommand(), Command.of("SHOW max_connections"));
+        executeCommands(
+            LoginState.createCommand(),
+            Command.of("SHOW max_connections"),
+            Command.of(RoleChecks.LIMITED_ROLE));
     LoginState state = LoginState.parseResult(results.getFirst());
     return new ServerCapacity(
         state.instance(),
-        Math.toIntExact(results.getLast().getFirstRow().getLong(0)),
+        Math.toIntExact(results.get(1).getFirstRow().getLong(0)),
         state.canShareSnapshots(),
-        state.isInRecovery());
+        state.isInRecovery(),
+        results.getLast().getRows().stream()
+            .map(row -> new LimitedRole(row.getString(0), Math.toIntExact(row.getLong(1))))
+            .findFirst()
+            .orElse(null));
   }
 
   @Override

@@ -52,5 +52,12 @@ final class RoleChecks {
       """
           .formatted(SchemaQueries.READABLE_TABLES);
 
+  /** Returns the role's name and connection limit, or no row if no limit applies to it. */
+  static final String LIMITED_ROLE =
+      """
+      SELECT rolname::text, rolconnlimit::bigint FROM pg_roles
+      WHERE rolname = session_user AND rolconnlimit >= 0 AND NOT rolsuper\
+      """;
+
   private RoleChecks() {}
 }
