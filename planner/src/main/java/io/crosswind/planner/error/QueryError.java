@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param position 1-based character index in the client's SQL text, or 0 if there is none
  * @param retryAfterMillis when the client should resubmit a refused query, or 0
  * @param cause null unless some code treats this error differently from others with its SQLSTATE
- * @param source the source whose missing schema or failed check causes this error, if one does
+ * @param source the source whose outage, missing schema or failed check causes this error, if any
  */
 public record QueryError(
     String sqlState,

@@ -8,7 +8,8 @@ public final class UnreachableSource {
   public static QueryError createError(String source) {
     return QueryError.of(
             SqlState.CONNECTION_FAILURE, "source \"%s\" has no reachable server".formatted(source))
-        .withCause(QueryError.Cause.NO_REACHABLE_SERVER);
+        .withCause(QueryError.Cause.NO_REACHABLE_SERVER)
+        .withSource(source);
   }
 
   /** Returns whether {@code error} is this error, and no failure of the source is known. */

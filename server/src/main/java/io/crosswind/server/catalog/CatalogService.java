@@ -171,18 +171,17 @@ public final class CatalogService implements AutoCloseable {
    * an earlier or replaced gateway has found does not make the error final.
    */
   public QueryError addSourceCause(QueryError error) {
-    for (String source : states.keySet()) {
-      String name = "source \"%s\"".formatted(source);
-      Optional<QueryError> cause = findSourceError(source);
-      if (cause.isPresent()
-          && error.sqlState().startsWith("08")
-          && error.message().startsWith(name)) {
-        return error
-            .withMessage(error.message() + cause.get().message().replace(name, ""))
-            .withCause(isReportedByGateway(source) ? cause.get().cause() : error.cause());
-      }
+    String source = error.source();
+    if (source == null || !error.sqlState().startsWith("08")) {
+      return error;
     }
-    return error;
+    String name = "source \"%s\"".formatted(source);
+    return findSourceError(source)
+        .map(cause ->
+            error
+                .withMessage(error.message() + cause.message().replace(name, ""))
+                .withCause(isReportedByGateway(source) ? cause.cause() : error.cause()))
+        .orElse(error);
   }
 
   private boolean isReportedByGateway(String source) {

@@ -18,6 +18,7 @@ import com.google.common.reflect.Reflection;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.error.UnreachableSource;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.LogicalTable;
@@ -738,8 +739,10 @@ class CatalogServiceTest {
         .isEqualTo(message);
     assertThat(service.findSourceError("a")).isEmpty();
     assertThatThrownBy(() -> service.refreshMentionedSources("TABLE b.orders")).hasMessage(message);
-    assertThat(service.addSourceCause(QueryError.of("08006", "source \"b\" is down")).message())
-        .isEqualTo("source \"b\" is down: database \"missing\" does not exist");
+    assertThat(service.addSourceCause(UnreachableSource.createError("b")).message())
+        .isEqualTo("source \"b\" has no reachable server: database \"missing\" does not exist");
+    assertThat(service.addSourceCause(QueryError.of("08006", "down").withSource("b")).message())
+        .isEqualTo("down: database \"missing\" does not exist");
     assertThat(checkSources(config, false)).contains("error: " + message, "ok: source \"a\"");
   }
 
