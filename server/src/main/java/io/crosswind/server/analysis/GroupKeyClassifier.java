@@ -18,7 +18,7 @@ record GroupKeyClassifier(TreeTranslator translator) {
   /** The immutable routines whose result is NULL only for a NULL argument. */
   private static final Pattern NON_NULL_ROUTINE =
       Pattern.compile(
-          "[-+*/%^]|\\|\\||make_[a-z]+|date_trunc|timezone|lower|upper|[blr]trim|round|like_escape|similar_to_escape");
+          "[-+*/%^]|\\|\\||make_[a-z]+|date_trunc|timezone|[blr]trim|round|like_escape|similar_to_escape");
 
   /** The values of CoercionForm for an explicit and an implicit cast. */
   private static final Set<String> CAST_FORMATS = Set.of("1", "2");
@@ -124,8 +124,15 @@ record GroupKeyClassifier(TreeTranslator translator) {
     boolean isNotNull =
         routine.volatility() == Volatility.STABLE
             || NON_NULL_ROUTINE.matcher(routine.name()).matches()
+            || isCaseConversion(routine)
             || (call.hasField("funcformat") && CAST_FORMATS.contains(call.getString("funcformat")));
     return isNotNull ? Kind.NOT_NULL : Kind.UNKNOWN;
+  }
+
+  /** The {@code lower} and {@code upper} of a range are NULL if it is empty or unbounded. */
+  private static boolean isCaseConversion(Routine routine) {
+    return Set.of("lower", "upper").contains(routine.name())
+        && routine.argumentTypes().equals(List.of("text"));
   }
 
   private static Kind getVariableIf(boolean isVariable) {

@@ -10,7 +10,7 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Repeats a key with a parameter, as SQLAlchemy does. The other keys are in grouping.sql. */
+/** Repeats a key with a parameter, as SQLAlchemy does, or a range. Others are in grouping.sql. */
 class GroupKeyClassifierTest {
   @Test
   void repeatsARollupKeyThatComparesAColumnWithAParameter() throws SQLException {
@@ -22,6 +22,17 @@ class GroupKeyClassifierTest {
   void refusesToRepeatARollupKeyWhoseParameterMayReplaceItsColumn() {
     assertThatThrownBy(() -> queryLabels("coalesce($1, id)::text"))
         .hasFieldOrPropertyWithValue("SQLState", "0A000");
+  }
+
+  @Test
+  void refusesToRepeatARollupKeyThatComparesAColumnWithARangeBound() throws SQLException {
+    String key = "CASE WHEN id > %s THEN 'large' ELSE 'small' END";
+    for (String bound : List.of("lower('(,5)'::int4range)", "upper('{}'::int4multirange)")) {
+      assertThatThrownBy(() -> queryLabels(key.formatted(bound)))
+          .hasFieldOrPropertyWithValue("SQLState", "0A000");
+    }
+    assertThat(queryLabels(key.formatted("lower(upper('1'))::int")))
+        .containsExactlyInAnyOrder("large", "small", "total");
   }
 
   private static List<String> queryLabels(String key) throws SQLException {
