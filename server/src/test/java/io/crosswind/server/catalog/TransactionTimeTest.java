@@ -239,6 +239,26 @@ class TransactionTimeTest {
   }
 
   @Test
+  void queryBesideASourceClockCannotCompareNowWithAStoredNow() throws SQLException {
+    try (Connection connection = Target.NODE.beginTransaction()) {
+      String sql = "SELECT count(*) > 0 FROM stored, a.hidden_times WHERE stored_at <= now()";
+      executeSql(
+          connection, "CREATE TEMP TABLE stored AS SELECT timestamptz '2020-01-01' stored_at");
+      for (String write :
+          List.of("INSERT INTO stored SELECT now()", "UPDATE stored SET stored_at = now()")) {
+        connection.commit();
+        executeSql(connection, "SELECT now()");
+        assertThat(queryValue(connection, sql)).isEqualTo("t");
+        executeSql(connection, write);
+        assertThat(queryValue(connection, "SELECT at = now() FROM a.hidden_times")).isEqualTo("t");
+        assertThatThrownBy(() -> executeSql(connection, sql))
+            .hasMessageContaining("the transaction would see two times");
+        connection.rollback();
+      }
+    }
+  }
+
+  @Test
   void writeWithItsOwnClockIsTheOnlyStatementThatReadsNow() throws SQLException {
     try (Connection connection = Target.NODE.beginTransaction()) {
       executeSql(connection, "CREATE TEMP TABLE log AS SELECT timestamptz '2020-01-01' AS at");

@@ -345,7 +345,7 @@ final class TableWriter {
       return current.withClock(null);
     }
     if (!current.bindStatement(datedSql).equals(sql) || WriteClock.isReadByDefinition(table)) {
-      transaction.getClock().recordNow();
+      transaction.getClock().recordNow(/* isStored= */ true);
     }
     return current;
   }

@@ -31,8 +31,8 @@ final class TransactionClock {
   private Reads currentReads = Reads.NONE;
 
   /** {@code ownClockReader} describes the statement that has its own clock. */
-  private record Reads(boolean hasReadNow, @Nullable String ownClockReader) {
-    static final Reads NONE = new Reads(false, null);
+  private record Reads(boolean hasReadNow, boolean hasStoredNow, @Nullable String ownClockReader) {
+    static final Reads NONE = new Reads(false, false, null);
   }
 
   /** Returns a table of {@code query} that reads the clock of its statement at a source. */
@@ -81,32 +81,36 @@ final class TransactionClock {
 
   /**
    * Throws SQLSTATE 0A000 if {@code query} would see a second value of {@code now()}. A query of a
-   * table with its source's clock has that time throughout, which conflicts only if it is stored.
+   * table with its source's clock has that time throughout, which conflicts only if it is stored,
+   * or if the query reads a temporary table after the transaction has stored its own time.
    */
   void recordQuery(AnalyzedQuery query, boolean isStored) {
-    if (!isStored && findSourceClockTable(query, query.catalog()).isPresent()) {
-      return;
-    }
-    if (Relations.containsScalar(query.relation(), ClockBinder::isNowCall)) {
-      findSourceClockTable(query, query.catalog())
-          .ifPresentOrElse(
-              table ->
-                  recordOwnClock(
-                      "a query that calls now() beside %s, which reads its source's now(),"
-                          .formatted(table.name())),
-              this::recordNow);
-    } else if (findTable(query, query.catalog(), traits -> traits.clockDefinition() != null)
-        .isPresent()) {
-      recordNow();
+    boolean callsNow = Relations.containsScalar(query.relation(), ClockBinder::isNowCall);
+    Optional<String> ownClockReader =
+        findSourceClockTable(query, query.catalog())
+            .map(table ->
+                "a query that calls now() beside %s, which reads its source's now(),"
+                    .formatted(table.name()));
+    if (!isStored && ownClockReader.isPresent()) {
+      if (callsNow && finishedReads.hasStoredNow() && !query.temporaryTables().isEmpty()) {
+        throw createError(ownClockReader.get());
+      }
+    } else if (callsNow && ownClockReader.isPresent()) {
+      recordOwnClock(ownClockReader.get());
+    } else if (callsNow
+        || findTable(query, query.catalog(), traits -> traits.clockDefinition() != null)
+            .isPresent()) {
+      recordNow(isStored);
     }
   }
 
   /** Throws SQLSTATE 0A000 if an earlier statement had its own clock. */
-  void recordNow() {
+  void recordNow(boolean isStored) {
     if (finishedReads.ownClockReader() != null) {
       throw createError(finishedReads.ownClockReader());
     }
-    currentReads = new Reads(true, currentReads.ownClockReader());
+    currentReads =
+        new Reads(true, isStored || currentReads.hasStoredNow(), currentReads.ownClockReader());
   }
 
   /** Throws SQLSTATE 0A000 if an earlier statement has read {@code now()}. */
@@ -114,7 +118,7 @@ final class TransactionClock {
     if (finishedReads.hasReadNow()) {
       throw createError(reader);
     }
-    currentReads = new Reads(true, reader);
+    currentReads = new Reads(true, true, reader);
   }
 
   private static QueryException createError(String reader) {
