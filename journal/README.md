@@ -151,8 +151,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Verdicts on the leads about overload](leads-overload.md)
 - [Verdicts on the leads about sources](leads-sources.md)
 - [Leads from the independent tests of plan switches](leads-switching.md)
-- [Clients' histories under faults, for 0.4.0](review-fault-histories.md)
 - [Review of the tests that lost lines since 0.2.0](review-changed-tests.md)
+- [Clients' histories under faults, for 0.4.0](review-fault-histories.md)
 - [The manual of 0.3.0 against the promises of 0.2.0](review-promises.md)
 - [Review of the log's recovery, results, users and configuration for 0.4.0](review-recovery-limits.md)
 - [Review of source connections](review-source-connections.md)

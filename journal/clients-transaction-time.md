@@ -28,3 +28,9 @@ which timeouts, reports and retention still use. Snapshots are still taken for e
 
 **Test.** `TransactionTimeTest` runs the same transactions on a node and on PostgreSQL, with pgJDBC in both protocols, psycopg 2 and 3. PostgreSQL refuses a
 time zone with seconds, so midnight cannot be moved close enough for a fast test; `RelativeDaysTest` uses an earlier transaction time instead.
+
+## A stored `now()` beside a source's clock
+
+Letting every query of such a table run inside a block brought a wrong answer back: after `CREATE TEMP TABLE y AS SELECT now() t`, the condition `y.t = now()` in a join with that table
+matched no row. The query is now refused if it calls `now()` and reads a temporary table after a write of its transaction has read the clock. Refusing after any earlier `now()` would
+catch ordinary reports with auto-commit off.

@@ -110,3 +110,12 @@ source had a server of its own, and so the same 17 workers in both builds.
 | 4 | 0.79 s, 1.6 s | 0.83 s, 1.8 s |
 | 5 | 0.62 s, 2.8 s | 0.77 s, 2.3 s |
 | 6 | 0.75 s, 3.1 s | 1.05 s, 3.9 s |
+
+## The main job on idle cores
+
+`06f1b9d1` and `57416204`, which has the budget and the other exactness fixes but not the finishing mark, ran alternately on seeds 41 to 43 with the commands of [the benchmarks](../docs/benchmarks.md#latency). Every answer was right.
+
+| p50 ms / p99 slowdown | Before | After |
+|---|---|---|
+| Regional, replicas | 419 / 3.6, 436 / 4.1, 440 / 3.3 | 425 / 3.4, 430 / 4.6, 444 / 3.4 |
+| Central | 506 / 16.5, 583 / 17.9 (one refusal), 546 / 9.8 | 463 / 5.2, 586 / 18.8, 523 / 12.1 |

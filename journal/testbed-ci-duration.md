@@ -73,3 +73,8 @@ None became an expected failure in CI. Each depends on a race or on the machine'
 
 In a later run at a load average of 60 to 140, `LogRecoveryTest` and `ViewRecoveryTest` took 510 s each. They are now five and four classes, whose tests
 summed to at most 193 s in that run. The server phase took 807 s, bounded by the sum of its classes, so the split gains time only with more JVMs or idle cores.
+
+## The 32-core layout
+
+On a fresh clone of `eff02958`, with other work on the machine, `.ci/run` took 10:04 against 31 minutes before: tests 508 s, demo 56 s, faults 83 s, dist 7 s. At `3181b7fe`, under a load average
+of 60 to 140, it took 17:23, and two tests failed; both were fixed in the product.
