@@ -34,3 +34,8 @@ time zone with seconds, so midnight cannot be moved close enough for a fast test
 Letting every query of such a table run inside a block brought a wrong answer back: after `CREATE TEMP TABLE y AS SELECT now() t`, the condition `y.t = now()` in a join with that table
 matched no row. The query is now refused if it calls `now()` and reads a temporary table after a write of its transaction has read the clock. Refusing after any earlier `now()` would
 catch ordinary reports with auto-commit off.
+
+Two indirect forms remained: a join of a stored `now()` with the view's own time column, and a stored copy of that column compared with a later `now()`. Both matched no row. One rule now covers
+all three: two times can meet only in temporary tables, so a statement that uses those must have the time that its transaction has stored. Each read of a source's clock counts as a new time.
+A table that reads the clock only in a policy cannot return it, and does not count unless the statement calls `now()`. Otherwise, copying keys from a table with an expiry policy and joining them back would fail
+with auto-commit off.

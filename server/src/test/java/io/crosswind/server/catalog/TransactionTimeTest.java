@@ -259,6 +259,34 @@ class TransactionTimeTest {
   }
 
   @Test
+  void storedTimeIsNeverComparedWithAnotherTimeOfItsBlock() throws SQLException {
+    String storeNow = "CREATE TEMP TABLE stored AS SELECT now() AS at";
+    String storeSourceTime = "CREATE TEMP TABLE stored AS TABLE a.hidden_times";
+    String joinSourceTime = "SELECT count(*) FROM stored JOIN a.hidden_times USING (at)";
+    try (Connection connection = Target.NODE.beginTransaction()) {
+      for (List<String> statements :
+          List.of(
+              List.of(storeNow, joinSourceTime),
+              List.of(storeNow, "INSERT INTO stored TABLE a.hidden_times"),
+              List.of(storeSourceTime, joinSourceTime),
+              List.of(storeSourceTime, "SELECT at = now() FROM stored"),
+              List.of(storeSourceTime, "SELECT at = started_at FROM stored, a.times"),
+              List.of(storeSourceTime, "DELETE FROM stored WHERE at = now()"),
+              List.of(storeSourceTime, "INSERT INTO stored VALUES ('now'::text::timestamptz)"))) {
+        executeSql(connection, statements.getFirst());
+        assertThat(queryValue(connection, "SELECT count(*) FROM stored")).isEqualTo("1");
+        assertThat(queryValue(connection, "SELECT at = now() FROM a.hidden_times")).isEqualTo("t");
+        assertThatThrownBy(() -> executeSql(connection, statements.getLast()), "%s", statements)
+            .hasMessageContaining("the transaction would see two times");
+        connection.rollback();
+      }
+      executeSql(connection, storeSourceTime);
+      connection.commit();
+      assertThat(queryValue(connection, joinSourceTime)).isEqualTo("0");
+    }
+  }
+
+  @Test
   void writeWithItsOwnClockIsTheOnlyStatementThatReadsNow() throws SQLException {
     try (Connection connection = Target.NODE.beginTransaction()) {
       executeSql(connection, "CREATE TEMP TABLE log AS SELECT timestamptz '2020-01-01' AS at");

@@ -6,6 +6,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.rules.ClockBinder;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.QueryClock;
+import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableTraits;
 import io.crosswind.server.query.AnalyzedQuery;
@@ -30,23 +31,37 @@ final class TransactionClock {
   /** The same with the current statement, which may be repeated after a schema change. */
   private Reads currentReads = Reads.NONE;
 
-  /** {@code ownClockReader} describes the statement that has its own clock. */
-  private record Reads(boolean hasReadNow, boolean hasStoredNow, @Nullable String ownClockReader) {
-    static final Reads NONE = new Reads(false, false, null);
+  /**
+   * @param ownClockReader describes the write that has its own clock
+   * @param storedSourceClock describes the write that may have stored a source's time
+   */
+  private record Reads(
+      boolean hasReadNow,
+      boolean hasStoredNow,
+      @Nullable String ownClockReader,
+      @Nullable String storedSourceClock) {
+    static final Reads NONE = new Reads(false, false, null, null);
   }
 
   /** Returns a table of {@code query} that reads the clock of its statement at a source. */
   static Optional<TableName> findSourceClockTable(AnalyzedQuery query, Catalog catalog) {
-    return findTable(query, catalog, TableTraits::readsClock);
+    return findTable(query, catalog, table -> table.traits().readsClock());
+  }
+
+  /** A policy only filters stored rows, so only a view can have the source's time in a column. */
+  private static boolean mayReturnSourceTime(SourceTable table) {
+    TableTraits traits = table.traits();
+    return traits.readsClock()
+        && !(table.isHeap() || traits.isPartitioned() || traits.isInheritanceParent());
   }
 
   private static Optional<TableName> findTable(
-      AnalyzedQuery query, Catalog catalog, Predicate<TableTraits> condition) {
+      AnalyzedQuery query, Catalog catalog, Predicate<SourceTable> condition) {
     return query.tables().stream()
         .filter(name ->
             Optional.ofNullable(catalog.tables().get(name)).stream()
                 .flatMap(table -> table.partitions().stream())
-                .anyMatch(partition -> condition.test(partition.table().traits())))
+                .anyMatch(partition -> condition.test(partition.table())))
         .findFirst();
   }
 
@@ -81,25 +96,41 @@ final class TransactionClock {
 
   /**
    * Throws SQLSTATE 0A000 if {@code query} would see a second value of {@code now()}. A query of a
-   * table with its source's clock has that time throughout, which conflicts only if it is stored,
-   * or if the query reads a temporary table after the transaction has stored its own time.
+   * table with its source's clock has that time throughout. Two times can meet only in temporary
+   * tables, so a statement that uses those must have the time that the transaction has stored.
    */
   void recordQuery(AnalyzedQuery query, boolean isStored) {
+    Catalog catalog = query.catalog();
+    boolean usesTemporaryTables = isStored || !query.temporaryTables().isEmpty();
     boolean callsNow = Relations.containsScalar(query.relation(), ClockBinder::isNowCall);
-    Optional<String> ownClockReader =
-        findSourceClockTable(query, query.catalog())
-            .map(table ->
-                "a query that calls now() beside %s, which reads its source's now(),"
-                    .formatted(table.name()));
-    if (!isStored && ownClockReader.isPresent()) {
-      if (callsNow && finishedReads.hasStoredNow() && !query.temporaryTables().isEmpty()) {
-        throw createError(ownClockReader.get());
+    Optional<TableName> clockTable = findSourceClockTable(query, catalog);
+    Optional<TableName> timeTable =
+        callsNow ? clockTable : findTable(query, catalog, TransactionClock::mayReturnSourceTime);
+    if (timeTable.isPresent() && usesTemporaryTables) {
+      String reader =
+          "a statement that uses temporary tables and %s, which reads its source's now(),"
+              .formatted(timeTable.get().name());
+      checkNoStoredSourceTime();
+      if (finishedReads.hasStoredNow()) {
+        throw createError(reader);
       }
-    } else if (callsNow && ownClockReader.isPresent()) {
-      recordOwnClock(ownClockReader.get());
-    } else if (callsNow
-        || findTable(query, query.catalog(), traits -> traits.clockDefinition() != null)
-            .isPresent()) {
+      if (isStored && callsNow) {
+        recordOwnClock(reader);
+      } else if (isStored) {
+        currentReads =
+            new Reads(
+                currentReads.hasReadNow(),
+                currentReads.hasStoredNow(),
+                currentReads.ownClockReader(),
+                reader);
+      }
+    }
+    boolean readsBoundView =
+        findTable(query, catalog, table -> table.traits().clockDefinition() != null).isPresent();
+    if (clockTable.isEmpty() && (callsNow || readsBoundView)) {
+      if (usesTemporaryTables) {
+        checkNoStoredSourceTime();
+      }
       recordNow(isStored);
     }
   }
@@ -109,16 +140,30 @@ final class TransactionClock {
     if (finishedReads.ownClockReader() != null) {
       throw createError(finishedReads.ownClockReader());
     }
+    if (isStored) {
+      checkNoStoredSourceTime();
+    }
     currentReads =
-        new Reads(true, isStored || currentReads.hasStoredNow(), currentReads.ownClockReader());
+        new Reads(
+            true,
+            isStored || currentReads.hasStoredNow(),
+            currentReads.ownClockReader(),
+            currentReads.storedSourceClock());
   }
 
   /** Throws SQLSTATE 0A000 if an earlier statement has read {@code now()}. */
   void recordOwnClock(String reader) {
+    checkNoStoredSourceTime();
     if (finishedReads.hasReadNow()) {
       throw createError(reader);
     }
-    currentReads = new Reads(true, true, reader);
+    currentReads = new Reads(true, true, reader, null);
+  }
+
+  private void checkNoStoredSourceTime() {
+    if (finishedReads.storedSourceClock() != null) {
+      throw createError(finishedReads.storedSourceClock());
+    }
   }
 
   private static QueryException createError(String reader) {
