@@ -27,6 +27,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Semi-join reductions as optional conjuncts](planner-reductions.md)
 - [Searching plans in a few milliseconds](planner-search.md)
 - [How the planner represents SQL](planner-sql-representation.md)
+- [The order of rows within a group](planner-stable-grouping.md)
 - [The order of a top-level `UNION ALL`](planner-union-order.md)
 - [Planning time](planning-time.md)
 

@@ -19,6 +19,11 @@ public record AggregateCall(
     List<SortKey> order,
     boolean isWithinGroup,
     @Nullable Scalar filter) {
+  public AggregateCall withOrder(List<SortKey> newOrder) {
+    return new AggregateCall(
+        variable, routine, arguments, isDistinct, newOrder, isWithinGroup, filter);
+  }
+
   public AggregateCall withVariable(Variable newVariable) {
     return new AggregateCall(
         newVariable, routine, arguments, isDistinct, order, isWithinGroup, filter);

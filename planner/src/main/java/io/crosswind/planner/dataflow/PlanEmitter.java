@@ -198,15 +198,17 @@ public final class PlanEmitter {
               formatSalt(fragment, relation),
               observations);
         }
+        boolean hasOrderedInput =
+            bound.fragmentInputs().stream()
+                .anyMatch(fragmentInput -> fragmentInput.producer().getProperties().isOrdered());
         operation =
             task.engine() == Engine.JAVA
                 ? new Operation.Evaluate(renumberVariables(relation), spillSeed)
                 : new Operation.LocalSql(
-                    PostgresDialect.printLocalSql(relation, catalog)
+                    PostgresDialect.printLocalSql(
+                            StableGrouping.preserveInputOrder(relation, hasOrderedInput), catalog)
                         + formatSalt(fragment, relation),
-                    bound.fragmentInputs().stream()
-                        .anyMatch(
-                            fragmentInput -> fragmentInput.producer().getProperties().isOrdered()),
+                    hasOrderedInput,
                     GuardCondition.listGuardIds(relation),
                     FragmentInputAnalysis.listAggregatedInputs(relation));
       }

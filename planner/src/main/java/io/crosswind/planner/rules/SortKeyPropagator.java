@@ -235,10 +235,7 @@ final class SortKeyPropagator {
   }
 
   private static AggregateCall sortCall(AggregateCall call, List<SortKey> keys) {
-    return observesOrder(call)
-        ? new AggregateCall(
-            call.variable(), call.routine(), call.arguments(), false, keys, false, call.filter())
-        : call;
+    return observesOrder(call) ? call.withOrder(keys) : call;
   }
 
   static boolean observesOrder(AggregateCall call) {

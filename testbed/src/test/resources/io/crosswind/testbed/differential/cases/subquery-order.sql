@@ -30,6 +30,11 @@ SELECT array_agg(id * 10 + n) FROM (SELECT s.id FROM sorted_scans s ORDER BY s.s
 SELECT id, n FROM (SELECT s.id FROM sorted_scans s ORDER BY s.score DESC) q, generate_series(1, id % 3) n OFFSET 3 LIMIT 2;
 SELECT array_agg(id * 10 + n) FROM (SELECT id FROM generate_series(1, 5) id ORDER BY 1 DESC) q, generate_series(1, id) n;
 
+-- A sort for GROUP BY keeps the order of a LATERAL subquery, in whichever order the outer pages are read.
+-- many plans
+SELECT a.id, json_agg(q.id)::text FROM sorted_accounts a LEFT JOIN LATERAL (SELECT s.id FROM sorted_scans s WHERE s.account_id = a.id ORDER BY s.score DESC LIMIT 9) q ON true GROUP BY 1;
+SELECT account_id, string_agg(id::text, ',') FILTER (WHERE id > 9), count(*) FROM (SELECT * FROM sorted_scans ORDER BY score DESC LIMIT 150) q GROUP BY 1;
+
 -- A subquery that becomes a join keeps the order of a common table or a function.
 WITH q AS (SELECT id FROM sorted_scans ORDER BY score DESC LIMIT 50)
 SELECT array_agg(id) FROM q WHERE id > (SELECT min(id) FROM q) AND (SELECT count(*) FROM sorted_scans s WHERE s.score = q.id) > 0;
