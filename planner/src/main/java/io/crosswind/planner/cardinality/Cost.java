@@ -18,6 +18,7 @@ public record Cost(double cpuSeconds, List<TableRead> reads) {
    * The pages of one scan, summed over its partitions.
    *
    * @param isFullScan whether it reads each partition from start to end
+   * @param isLookup whether the rows of another scan of the same statement select its pages
    * @param seconds the time in which the servers deliver the pages
    * @param rows the rows that the scan returns
    * @param cpuSeconds the scan's part of {@link Cost#cpuSeconds}
@@ -25,6 +26,7 @@ public record Cost(double cpuSeconds, List<TableRead> reads) {
   public record TableRead(
       Scan scan,
       boolean isFullScan,
+      boolean isLookup,
       IndexUse indexUse,
       double sequentialPageCount,
       double randomPageCount,
@@ -72,6 +74,7 @@ public record Cost(double cpuSeconds, List<TableRead> reads) {
                     new TableRead(
                         read.scan(),
                         false,
+                        read.isLookup() || factor > 1,
                         factor < 1 && read.indexUse() == IndexUse.SEARCH
                             ? IndexUse.FIRST_ROWS
                             : read.indexUse(),

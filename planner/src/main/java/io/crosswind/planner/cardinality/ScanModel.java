@@ -30,11 +30,13 @@ import io.crosswind.planner.transfer.ValueCounts;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The statistics of one scan with its filter, and the cost of its {@link AccessPaths}. */
@@ -120,6 +122,7 @@ final class ScanModel {
     Map<String, IndexCondition> correctedConditions = correctConditions(rowCount / totalRowCount);
     Map<Variable, ValueCounts> restricted = new HashMap<>();
     IdentityHashMap<KeySource, Double> selectivitiesBySource = new IdentityHashMap<>();
+    Set<String> joinedColumns = new HashSet<>();
     double keyCount = 0;
     for (KeyRestriction restriction : KeyRestriction.listRestrictions(filters, statistics)) {
       rowQuantities.add(quantities.getRowsPerKey(restriction));
@@ -143,6 +146,9 @@ final class ScanModel {
                 getName(variable),
                 condition.withSelectivity(selectivity),
                 IndexCondition::intersect);
+            if (restriction.source() instanceof Estimate) {
+              joinedColumns.add(getName(variable));
+            }
             ValueCounts values = statistics.countValues(variable, Map.of());
             restricted.put(
                 variable,
@@ -170,9 +176,16 @@ final class ScanModel {
           quantities.filterSeconds.kind() == Quantity.Kind.FUNCTION_SECONDS
               ? Math.min(path.examinedRowCount(), totalRowCount * keySelectivity)
               : path.examinedRowCount();
+      boolean isLookup = path.index() != null && joinedColumns.contains(path.index().getFirst());
       cost =
           cost.add(
-              createCost(path, filteredCount, indexUse, new Term(rowCount, rowQuantities), prices));
+              createCost(
+                  path,
+                  filteredCount,
+                  isLookup,
+                  indexUse,
+                  new Term(rowCount, rowQuantities),
+                  prices));
     }
     return new Estimate(scan.columns(), rowCount, restricted, sourceShares, cost, statistics);
   }
@@ -191,6 +204,7 @@ final class ScanModel {
             createCost(
                 path,
                 path.examinedRowCount(),
+                /* isLookup= */ false,
                 requireNonNull(path.index()).contains(getName(column))
                     ? IndexUse.FIRST_ROWS
                     : accessPaths.classifyIndexUse(path, conditions),
@@ -214,7 +228,12 @@ final class ScanModel {
   }
 
   private Cost createCost(
-      Path path, double filteredCount, IndexUse indexUse, Term rows, PagePrices prices) {
+      Path path,
+      double filteredCount,
+      boolean isLookup,
+      IndexUse indexUse,
+      Term rows,
+      PagePrices prices) {
     boolean isFullScan = path.index() == null;
     List<Term> cpuSeconds =
         List.of(
@@ -228,6 +247,7 @@ final class ScanModel {
             new Cost.TableRead(
                 scan,
                 isFullScan,
+                isLookup,
                 indexUse,
                 path.reads().sequentialPageCount() * path.sizeFactor(),
                 path.reads().randomPageCount() * path.sizeFactor(),

@@ -19,6 +19,7 @@ import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.cardinality.Cost;
 import io.crosswind.planner.cardinality.Estimate;
+import io.crosswind.planner.cost.Quantity;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.schema.ValueType;
@@ -58,7 +59,8 @@ final class StatementDivider {
             - longest.sequentialPageCount();
     double repeatedSeconds =
         partCount * WorkFormulas.STATEMENT_SECONDS
-            + cost.getSeconds() * otherPageCount / longest.sequentialPageCount();
+            + cost.getSeconds() * otherPageCount / longest.sequentialPageCount()
+            + sumRepeatedIndexSeconds(cost, longest);
     for (FragmentInput fragmentInput : fragment.fragmentInputs()) {
       double rowCount = fragmentInput.countRows() * partCount;
       repeatedSeconds +=
@@ -76,6 +78,22 @@ final class StatementDivider {
     return chunkCount < 2
         ? Optional.empty()
         : Optional.of(new ChunkedScan(longest.scan(), (int) chunkCount));
+  }
+
+  /**
+   * Returns the time of the index reads that each chunk of {@code divided} repeats in full. Only a
+   * lookup that follows it in the join order shrinks with the chunk.
+   */
+  private static double sumRepeatedIndexSeconds(Cost cost, Cost.TableRead divided) {
+    double seconds = 0;
+    boolean followsDivided = false;
+    for (Cost.TableRead read : cost.reads()) {
+      followsDivided |= read.equals(divided);
+      if (!read.isFullScan() && !(read.isLookup() && followsDivided)) {
+        seconds += read.seconds() + Quantity.Term.sumAmounts(read.cpuSeconds());
+      }
+    }
+    return seconds;
   }
 
   /** Restricts {@code scan} to the page range from {@code startSql} up to {@code endSql}. */
