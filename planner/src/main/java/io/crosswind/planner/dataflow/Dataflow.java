@@ -89,7 +89,12 @@ public final class Dataflow {
 
   /** Returns an input of the distinct {@code keys} of all rows. */
   public FragmentInput createKeyInput(Dataset producer, List<Variable> keys) {
-    return new FragmentInput(inputCount++, producer, keys, Routing.ALL, PartitionKey.NONE, true);
+    return createKeyInput(producer, keys, Routing.ALL);
+  }
+
+  /** Returns an input of the distinct {@code keys} of the rows that {@code routing} selects. */
+  public FragmentInput createKeyInput(Dataset producer, List<Variable> keys, Routing routing) {
+    return new FragmentInput(inputCount++, producer, keys, routing, PartitionKey.NONE, true);
   }
 
   public FragmentInput createFragmentInput(

@@ -13,7 +13,6 @@ import io.crosswind.planner.algebra.Relation.JoinKind;
 import io.crosswind.planner.algebra.Relation.Project;
 import io.crosswind.planner.algebra.Relation.Scan;
 import io.crosswind.planner.algebra.Relations;
-import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.ArrayComparison;
 import io.crosswind.planner.algebra.Scalar.Comparator;
@@ -31,6 +30,7 @@ import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.dataflow.FragmentInput;
 import io.crosswind.planner.dataflow.Routing;
+import io.crosswind.planner.locality.Location;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.transfer.JoinGraph;
 import io.crosswind.planner.transfer.KeyFilter;
@@ -65,11 +65,15 @@ final class KeyPredicates {
   private final PlanBuilder builder;
   private final Dataflow dataflow;
 
+  /** Where the statement runs. */
+  private final Location location;
+
   private final List<FragmentInput> fragmentInputs = new ArrayList<>();
   private boolean hasCorrelatedJoin;
 
-  KeyPredicates(PlanBuilder builder) {
+  KeyPredicates(PlanBuilder builder, Location location) {
     this.builder = builder;
+    this.location = location;
 
     dataflow = builder.dataflow;
   }
@@ -260,23 +264,27 @@ final class KeyPredicates {
   }
 
   /**
-   * Each stage of {@code source} supplies one range. The source folds the subscripts when it plans,
-   * so it sees constant bounds.
+   * Each stage of {@code source} supplies one range, and each gateway merges those that overlap.
+   * The source folds the subscripts when it plans, so it sees constant bounds, and drops the ranges
+   * past the arrays' end.
    */
   private Scalar createRangePredicate(Dataset source, List<KeyFilter> bounds) {
     List<AggregateCall> calls = new ArrayList<>();
     for (KeyFilter bound : bounds) {
-      ValueType type = Types.removeModifier(bound.key().type());
       boolean isUpper =
           bound.comparator() == Comparator.LESS || bound.comparator() == Comparator.LESS_OR_EQUAL;
-      calls.add(
-          AggregateCall.of(
-              builder.query.allocator.createVariable(type),
-              Routine.ofFunction(isUpper ? "max" : "min", type.name()),
-              bound.key()));
+      calls.add(KeyRanges.createExtremum(builder.query.allocator, bound.key(), isUpper));
     }
     Dataset extremes = computeExtremes(dataflow, source, calls);
-    FragmentInput fragmentInput = dataflow.createKeyInput(extremes, extremes.columns());
+    FragmentInput fragmentInput;
+    if (extremes.countParts() > 1 && KeyRanges.canMerge(calls)) {
+      Dataset merged =
+          KeyRanges.mergeRanges(
+              builder, extremes, calls, builder.sourcePlanner.listGateways(location));
+      fragmentInput = dataflow.createKeyInput(merged, merged.columns(), Routing.SAME_NODE);
+    } else {
+      fragmentInput = dataflow.createKeyInput(extremes, extremes.columns());
+    }
     fragmentInputs.add(fragmentInput);
     List<Scalar> ranges = new ArrayList<>();
     for (int subscript = 1; subscript <= extremes.countParts(); subscript++) {

@@ -130,7 +130,7 @@ final class KeyRangePrediction {
     Dataset range = predictRange(relation).share();
     List<KeyFilter> predicted =
         createBounds(range.columns().getFirst(), range.columns().getLast(), range);
-    var predicates = new KeyPredicates(builder);
+    var predicates = new KeyPredicates(builder, location);
     Dataset inside =
         builder.sourcePlanner.createStatement(
             predicates.insertFilters(relation, predicted),

@@ -181,6 +181,15 @@ final class SourcePlanner {
         logicalKey);
   }
 
+  /** Returns the nodes through which a statement at {@code location} runs. */
+  List<String> listGateways(Location location) {
+    return location.sources().stream()
+        .map(source -> requireNonNull(servers.get(source)).node())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   /** Returns the work below which a halving is worth no wait. */
   private double computeNegligibleWork(List<List<KeyFilter>> reductions) {
     double keySeconds =
@@ -252,7 +261,7 @@ final class SourcePlanner {
   }
 
   Dataset createStatement(Relation relation, Location location, List<KeyFilter> filters) {
-    var predicates = new KeyPredicates(builder);
+    var predicates = new KeyPredicates(builder, location);
     Relation reduced = predicates.insertFilters(relation, filters);
     long shape = query.getShape(relation);
     long logicalKey = query.getKey(relation, "statement");

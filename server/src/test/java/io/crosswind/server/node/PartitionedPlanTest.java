@@ -85,6 +85,25 @@ class PartitionedPlanTest {
         "LIMIT");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "o.id BETWEEN t.low AND t.high",
+        "o.id > t.low AND o.id < t.high - 1",
+        "o.id < t.high AND o.customer_id > t.low"
+      })
+  void mergesTheKeyRangesOfSeveralStages(String condition) throws SQLException {
+    String ranges =
+        """
+        (SELECT id::bigint low, id + 3::bigint high FROM customers WHERE id < 9
+        UNION ALL SELECT id, id + 40 FROM orders WHERE id = 5
+        UNION ALL SELECT id * 90::bigint, id * 91::bigint FROM customers WHERE id = 7) t\
+        """;
+    checkRandomPlans(
+        "SELECT t.low, o.id FROM %s JOIN orders o ON %s ORDER BY 1, 2".formatted(ranges, condition),
+        "Window");
+  }
+
   private static void checkRandomPlans(String sql, String planPattern) throws SQLException {
     checkRandomPlans(sql, planPattern, "", MATCHING_PLAN_COUNT);
   }
