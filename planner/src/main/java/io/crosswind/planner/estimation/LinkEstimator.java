@@ -67,6 +67,7 @@ public final class LinkEstimator {
     // The probes of an unpaced path cannot refute a low rate, so it must return to the guess.
     if (isPaced) {
       secondsPerByte.markBaselineGuessed();
+      secondsPerByte.retainMeasuredValue();
     }
   }
 

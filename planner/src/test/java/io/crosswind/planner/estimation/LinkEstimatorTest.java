@@ -273,4 +273,40 @@ class LinkEstimatorTest {
     }
     assertThat(link.getEstimate()).isCloseTo(link.bytesPerSecond, withinPercentage(35));
   }
+
+  @Property(seed = "4", tries = 40)
+  void keepsSlowRateUntilAMeasurementRefutesIt(
+      @ForAll @DoubleRange(min = 4, max = 100) double dropRatio) {
+    TestLink link = TestLink.createMeasured();
+    link.bytesPerSecond /= dropRatio;
+    for (int index = 0; index < 4; index++) {
+      link.deliverMessage(link.bytesPerSecond, 1);
+    }
+    for (int second = 0; second < 300; second++) {
+      link.nowSeconds++;
+      link.sampler.recordRoundTrip(link.nowSeconds, ROUND_TRIP_SECONDS * (1 + second / 20 % 2));
+      assertThat(link.getEstimate()).isCloseTo(link.bytesPerSecond, withinPercentage(50));
+    }
+    link.bytesPerSecond = 1e7;
+    link.runProbes(10);
+    assertThat(link.getEstimate()).isGreaterThan(link.bytesPerSecond / 2);
+  }
+
+  /** Probes within the budget of such a link take less time than its jitter. */
+  @Property(seed = "5", tries = 20)
+  void keepsSlowRateOfSharedLinkWithJitter(@ForAll long seed) {
+    var link = new TestLink(seed);
+    link.scheduler.setPathCount(4);
+    link.jitterSeconds = 0.02;
+    link.runProbes(10);
+    link.bytesPerSecond = 125_000;
+    for (int index = 0; index < 4; index++) {
+      link.deliverMessage(link.bytesPerSecond, 1);
+    }
+    for (int second = 0; second < 300; second++) {
+      link.runProbes(1);
+      assertThat(link.getEstimate()).isLessThan(10 * link.bytesPerSecond);
+    }
+    assertThat(link.runProbes(600)).isBetween(1.0, 0.006 * link.bytesPerSecond);
+  }
 }
