@@ -13,10 +13,8 @@ import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.search.PlanSpace;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -104,7 +102,7 @@ public final class Replanner {
         findSwitch(
             reestimatedPlan,
             remainder,
-            closeEndingSites(plan, remainder, progress, costModel),
+            progress,
             costModel,
             reason.get(),
             hedge -> {
@@ -145,6 +143,7 @@ public final class Replanner {
         candidates.stream()
             .filter(each -> !each.result().equals(plan.result()))
             .filter(each -> isForced || !progress.repeatsFinishedWork(each, endingIds))
+            .filter(each -> isForced || !progress.restartsStatement(each))
             .map(each ->
                 Comparison.comparePlans(plan, remainder, each, progress, costModel, switchCount))
             .toList();
@@ -184,15 +183,19 @@ public final class Replanner {
     Set<Long> endingIds = new HashSet<>();
     for (Stage stage : plan.stages()) {
       ExecutionProgress.DispatchedStage dispatched = progress.stages().get(stage.id());
-      if (!(stage.site() instanceof Site.Server)
-          || dispatched == null
-          || dispatched.progress().state() != StageProgress.State.RUNNING) {
+      if (!(stage.site() instanceof Site.Server) || dispatched == null) {
         continue;
       }
-
+      StageProgress reported = dispatched.progress();
+      // A stage without inputs waits only until its first report arrives.
+      boolean isUnreported =
+          reported.state() == StageProgress.State.WAITING && stage.inputs().isEmpty();
+      if (!isUnreported && reported.state() != StageProgress.State.RUNNING) {
+        continue;
+      }
       double remainingSeconds =
           costModel.getLoad(stage.site()).predictSeconds(stage.work().expected())
-              - dispatched.progress().executionSeconds();
+              - (isUnreported ? reported.inputWaitSeconds() : reported.executionSeconds());
       // A stage that is overdue by more than the round trip was underestimated, or has stalled.
       if (Math.abs(remainingSeconds)
           < 2
@@ -202,27 +205,5 @@ public final class Replanner {
       }
     }
     return endingIds;
-  }
-
-  /** A server releases its snapshot with its last stage, which may end before a switch arrives. */
-  private static ExecutionProgress closeEndingSites(
-      Plan plan, Prediction remainder, ExecutionProgress progress, CostModel costModel) {
-    Map<Site, Double> finishSeconds = new HashMap<>();
-    for (Stage stage : plan.stages()) {
-      Prediction.StagePrediction times = remainder.stages().get(stage.id());
-      if (times != null && stage.site() instanceof Site.Server) {
-        finishSeconds.merge(stage.site(), times.computeFinishSeconds(), Math::max);
-      }
-    }
-    Set<Site> closedSites = new HashSet<>(progress.closedSites());
-    finishSeconds.forEach((site, seconds) -> {
-      double oneWaySeconds =
-          costModel.predictTransferSeconds(costModel.getCoordinatorNode(), site.node(), 0);
-      if (seconds < 2 * (oneWaySeconds + Comparison.REPORT_AGE_SECONDS)) {
-        closedSites.add(site);
-      }
-    });
-    return new ExecutionProgress(
-        progress.stages(), progress.generations(), closedSites, progress.excludedServers());
   }
 }

@@ -26,6 +26,9 @@ public record ExecutionProgress(
   /** A scan's first chunks test its estimates, and may be given up for another statement. */
   private static final double MAX_TRIAL_FRACTION = 0.05;
 
+  /** With other keys that leave at most this fraction of its rows, a statement is a new one. */
+  private static final double MAX_REDUCED_FRACTION = 0.5;
+
   public static final ExecutionProgress NOT_STARTED =
       new ExecutionProgress(Map.of(), Map.of(), Set.of(), Set.of());
 
@@ -76,6 +79,36 @@ public record ExecutionProgress(
                 && !(Collections.disjoint(readTables.get(stage.site().getName()), sql.tables())
                     && Collections.disjoint(
                         scannedTables.get(stage.site().getName()), listScannedTables(stage))));
+  }
+
+  /**
+   * Returns whether a bound {@code plan} cancels a running statement, and sends the same one to the
+   * same server for about as many rows.
+   */
+  public boolean restartsStatement(Plan plan) {
+    Set<Long> keptIds = plan.stages().stream().map(Stage::id).collect(Collectors.toSet());
+    Map<List<String>, Stage> cancelled = new HashMap<>();
+    for (DispatchedStage dispatched : stages.values()) {
+      Stage stage = dispatched.stage();
+      if (!keptIds.contains(stage.id())
+          && dispatched.progress().state() == StageProgress.State.RUNNING
+          && stage.operation() instanceof Operation.SourceSql sql) {
+        cancelled.put(List.of(stage.site().getName(), sql.sql()), stage);
+      }
+    }
+    for (Stage stage : plan.stages()) {
+      if (!stages.containsKey(stage.id()) && stage.operation() instanceof Operation.SourceSql sql) {
+        Stage old = cancelled.get(List.of(stage.site().getName(), sql.sql()));
+        if (old != null
+            && (stage.inputs().isEmpty()
+                || old.work().logicalKey() == stage.work().logicalKey()
+                || stage.work().expected().rowCount()
+                    > MAX_REDUCED_FRACTION * old.work().expected().rowCount())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static List<TableName> listScannedTables(Stage stage) {

@@ -266,7 +266,9 @@ public final class PlanSearch implements PlanSpace {
       double seconds =
           costModel.predictPlan(plan, progress).objectiveSeconds()
               + Timeline.WORK_WEIGHT * sumRemainingWork(plan);
-      return progress.repeatsFinishedWork(plan) ? seconds + Chooser.UNCOSTED : seconds;
+      return progress.repeatsFinishedWork(plan) || progress.restartsStatement(plan)
+          ? seconds + Chooser.UNCOSTED
+          : seconds;
     }
   }
 }

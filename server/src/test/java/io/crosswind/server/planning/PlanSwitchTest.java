@@ -126,6 +126,15 @@ class PlanSwitchTest {
   }
 
   @Test
+  void rejectsPlanThatCancelsAStatementToSendItAgain() {
+    startQuery(LOOKUP_SQL, PlanFixtures.createCostModel(1));
+    report("crm", createProgress(State.RUNNING, 0, 0.01, 0.01));
+    assertThat(getProgress().restartsStatement(plan)).isFalse();
+    assertThat(getProgress().restartsStatement(plan.mapSites(site -> site.withGeneration(1))))
+        .isTrue();
+  }
+
+  @Test
   void teachesTheRowsOfAFilterToOtherQueriesThatHaveIt() {
     var workModel = new WorkModel();
     CostModel costModel = PlanFixtures.createCostModel(1, workModel);

@@ -22,11 +22,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** A gateway of one source, {@code s}, with shortcuts for running statements. */
-final class TestGateway implements AutoCloseable {
-  final SourceGateway gateway;
+public final class TestGateway implements AutoCloseable {
+  public final SourceGateway gateway;
   final TcpExchange exchange;
 
-  TestGateway(ClusterConfig config, long epoch) {
+  public TestGateway(ClusterConfig config, long epoch) {
     this(
         config,
         epoch,
@@ -52,7 +52,7 @@ final class TestGateway implements AutoCloseable {
     return new SpoolFactory(Path.of(System.getProperty("java.io.tmpdir")), 1 << 20, 1L << 30);
   }
 
-  static ClusterConfig createConfig(Path directory, int port, int maxConnections)
+  public static ClusterConfig createConfig(Path directory, int port, int maxConnections)
       throws IOException {
     return TestConfigs.createConfig(
         directory,
@@ -92,7 +92,7 @@ final class TestGateway implements AutoCloseable {
     return TestBatches.listRows(batches);
   }
 
-  static String queryValue(SnapshotLease lease, String sql, TableVersion... tables) {
+  public static String queryValue(SnapshotLease lease, String sql, TableVersion... tables) {
     return executeStatement(lease, createStatement(sql, List.of(tables)), new CancellationToken())
         .getFirst()
         .getFirst();

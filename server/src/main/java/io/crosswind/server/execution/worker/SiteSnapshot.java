@@ -7,11 +7,23 @@ import io.crosswind.server.source.SnapshotLease;
 import io.crosswind.server.source.SourceGateway;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The snapshot of one server site, open while any of the site's stages is unfinished. */
+/**
+ * The snapshot of one server site. It is open while any of the site's stages is unfinished, and
+ * then for as long as a switch that needs it may be in transit.
+ */
 final class SiteSnapshot {
+  /**
+   * The coordinator adds stages to a site until it has heard that the last one has ended. This
+   * covers that report, a plan search and the assignment, on a link with a round trip of 400 ms.
+   */
+  private static final Executor AFTER_GRACE_PERIOD =
+      CompletableFuture.delayedExecutor(750, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
+
   private final Site.Server site;
 
   private final SnapshotLease lease;
@@ -20,13 +32,17 @@ final class SiteSnapshot {
   private SnapshotLedger ledger;
   private @Nullable SnapshotReport report;
   private int activeStageCount;
+  private int addedStageCount;
   private boolean acceptsStages = true;
+  private boolean hasGracePeriod;
+  private boolean isClosed;
 
   SiteSnapshot(
       SourceGateway gateway, Site.Server site, long firstStageCount, SnapshotLedger ledger) {
     this.site = site;
     this.ledger = ledger;
     isSingleStatement = firstStageCount == 1;
+    hasGracePeriod = !isSingleStatement;
     lease = gateway.openSnapshot(site.server(), isSingleStatement);
   }
 
@@ -39,11 +55,31 @@ final class SiteSnapshot {
     }
     acceptsStages = !isSingleStatement;
     activeStageCount++;
+    addedStageCount++;
     return true;
   }
 
   synchronized void removeStage() {
-    if (--activeStageCount == 0) {
+    if (--activeStageCount > 0) {
+      return;
+    }
+    if (hasGracePeriod && lease.holdsSharedSnapshot()) {
+      int stageCount = addedStageCount;
+      AFTER_GRACE_PERIOD.execute(() -> closeIfUnusedSince(stageCount));
+    } else {
+      closeIfUnusedSince(addedStageCount);
+    }
+  }
+
+  /** Closes the snapshot with its last stage, or now if that has ended. */
+  synchronized void cancelGracePeriod() {
+    hasGracePeriod = false;
+    closeIfUnusedSince(addedStageCount);
+  }
+
+  private synchronized void closeIfUnusedSince(int stageCount) {
+    if (activeStageCount == 0 && addedStageCount == stageCount && !isClosed) {
+      isClosed = true;
       acceptsStages = false;
       lease.close();
     }
@@ -74,7 +110,7 @@ final class SiteSnapshot {
    * last.
    */
   synchronized OptionalLong findAgeMillis() {
-    return activeStageCount == 0 || lease.isUnbound()
+    return isClosed || lease.isUnbound()
         ? OptionalLong.empty()
         : OptionalLong.of(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openNanos));
   }

@@ -277,6 +277,7 @@ final class WorkerExecution {
         .forEach(InboundStream::close);
     runs.values().forEach(StageRun::close);
     partitionedOutputs.values().forEach(PartitionedRows::close);
+    snapshots.values().forEach(SiteSnapshot::cancelGracePeriod);
     pinnedSnapshots.values().forEach(SiteSnapshot::removeStage);
     pinnedSnapshots.clear();
     if (reporter != null) {
