@@ -2,6 +2,8 @@ package io.crosswind.planner.cost;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
@@ -139,7 +141,7 @@ final class PlanSimulator {
       for (Input input : emptyInputs.isEmpty() ? stage.inputs() : emptyInputs) {
         connectInput(input, simulated, stage.site().node());
       }
-      simulated.pendingInputCount -= countSkippedProducers(stage);
+      simulated.pendingInputCount -= emptyInputs.isEmpty() ? countSkippedProducers(stage) : 0;
     }
     double delaySeconds = dispatched == null ? getDispatchSeconds(stage.site().node()) : 0;
     events.scheduleAfter(delaySeconds, () -> completeInput(simulated));
@@ -163,10 +165,15 @@ final class PlanSimulator {
   }
 
   /**
-   * Returns how many of its last producers a partition union does not wait for in the median case,
-   * if each key selects a random partition.
+   * Returns how many of its last producers a stage does not wait for in the median case, if each
+   * key of a partition union, or the first row of an input, is in a random partition.
    */
   private int countSkippedProducers(Stage stage) {
+    if (stage.operation() instanceof Operation.Evaluate evaluation) {
+      return listFirstRowInputs(evaluation.relation()).stream()
+          .mapToInt(index -> stage.inputs().get(index).producerIds().size() / 2)
+          .sum();
+    }
     if (!(stage.operation() instanceof Operation.PartitionUnion)) {
       return 0;
     }
@@ -177,6 +184,22 @@ final class PlanSimulator {
     int producerCount =
         stage.inputs().stream().skip(1).mapToInt(input -> input.producerIds().size()).sum();
     return (int) (producerCount * (1 - Math.pow(0.5, 1 / Math.max(1, keyCount))));
+  }
+
+  /** Returns the indexes of the inputs of which {@code relation} reads only the first row. */
+  private static List<Integer> listFirstRowInputs(Relation relation) {
+    List<Integer> indexes = new ArrayList<>();
+    Relations.visit(
+        relation,
+        operator -> {
+          if (operator instanceof Relation.Limit limit
+              && limit.input() instanceof Relation.Input input
+              && limit.order().isEmpty()
+              && Relations.findRowGoal(limit).orElse(0) == 1) {
+            indexes.add(input.index());
+          }
+        });
+    return indexes;
   }
 
   private double getDispatchSeconds(String node) {

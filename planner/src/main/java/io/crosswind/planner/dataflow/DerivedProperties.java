@@ -22,7 +22,7 @@ final class DerivedProperties {
     }
     List<List<Variable>> keys =
         switch (first.routing()) {
-          case ALL -> List.of();
+          case ALL, REPLICA -> List.of();
           case PARTITION ->
               first.partitionKey().keepsKeysTogether()
                   ? List.of(first.partitionKey().columns())

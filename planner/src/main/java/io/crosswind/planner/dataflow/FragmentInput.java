@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param id the index of the {@code Relation.Input} or {@code InputArray} that reads it
  * @param isKeySet whether equal rows may be removed. Its columns are read by position.
+ * @param isPrerequisite whether the task does not read it, and may end without rows if it is empty
  */
 public record FragmentInput(
     int id,
@@ -17,17 +18,38 @@ public record FragmentInput(
     List<Variable> columns,
     Routing routing,
     PartitionKey partitionKey,
-    boolean isKeySet) {
+    boolean isKeySet,
+    boolean isPrerequisite) {
+  public FragmentInput(
+      int id,
+      Dataset producer,
+      List<Variable> columns,
+      Routing routing,
+      PartitionKey partitionKey,
+      boolean isKeySet) {
+    this(id, producer, columns, routing, partitionKey, isKeySet, false);
+  }
+
+  public FragmentInput toPrerequisite() {
+    return new FragmentInput(id, producer, columns, routing, partitionKey, isKeySet, true);
+  }
+
   public Relation.Input toRelation() {
     return new Relation.Input(id, columns);
   }
 
-  double countRows() {
-    Estimate estimate = producer.getEstimate();
-    return isKeySet ? estimate.countGroups(columns, producer.countParts()) : estimate.rowCount();
+  public FragmentInput withProducer(Dataset newProducer, Routing newRouting) {
+    return new FragmentInput(
+        id, newProducer, columns, newRouting, partitionKey, isKeySet, isPrerequisite);
   }
 
-  double countBytes() {
+  double countRows() {
+    Estimate estimate = producer.getEstimate();
+    int partCount = routing == Routing.REPLICA ? 1 : producer.countParts();
+    return isKeySet ? estimate.countGroups(columns, partCount) : estimate.rowCount();
+  }
+
+  public double countBytes() {
     return countRows() * producer.getEstimate().estimateWidth(columns);
   }
 }

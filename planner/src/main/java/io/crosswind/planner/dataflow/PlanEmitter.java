@@ -111,7 +111,8 @@ public final class PlanEmitter {
     List<Placement> placements = fragment.placements();
     List<String> nodes = placements.stream().map(Placement::node).distinct().toList();
     boolean dependsOnlyOnNode =
-        bound.fragmentInputs().stream().allMatch(each -> each.routing() == Routing.ALL);
+        bound.fragmentInputs().stream()
+            .allMatch(each -> each.routing() == Routing.ALL || each.routing() == Routing.REPLICA);
     Map<String, List<Input>> inputsByNode = new HashMap<>();
     for (int index = 0; index < placements.size(); index++) {
       Placement placement = placements.get(index);
@@ -128,7 +129,7 @@ public final class PlanEmitter {
                   fragmentInput,
                   placements,
                   index,
-                  required.contains(inputs.size()),
+                  fragmentInput.isPrerequisite() || required.contains(inputs.size()),
                   lookupColumns);
           inputs.add(routeThroughUnions(fragmentInput, direct, nodes, placement.node()));
         }
@@ -259,6 +260,15 @@ public final class PlanEmitter {
                       fragmentInput, projection, selection, consumers.get(consumerIndex).node()));
           projection = Projection.ofAllColumns(fragmentInput.columns().size());
         }
+      }
+      case REPLICA -> {
+        String region = costModel.getRegion(consumers.get(consumerIndex).node());
+        producers =
+            List.of(
+                producers.stream()
+                    .filter(each -> costModel.getRegion(each.site().node()).equals(region))
+                    .findFirst()
+                    .orElse(producers.getFirst()));
       }
       case SAME_INDEX -> producers = List.of(producers.get(consumerIndex));
       case SAME_NODE -> {

@@ -10,5 +10,7 @@ public enum Routing {
   /**
    * Stage {@code i} of {@code n} reads partition {@code i} of {@code n}; see {@link PartitionKey}.
    */
-  PARTITION
+  PARTITION,
+  /** Each stage of the dataset has all its rows. A consumer reads the one in its region, if any. */
+  REPLICA
 }

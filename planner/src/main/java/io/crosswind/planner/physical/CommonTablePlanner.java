@@ -163,7 +163,10 @@ final class CommonTablePlanner {
     return FragmentInputAnalysis.listRequiredInputs(step).contains(recursion.tableId());
   }
 
-  /** The coordinator holds each iteration, so that an empty one ends all later ones at once. */
+  /**
+   * One stage holds each iteration, so that an empty one ends all later ones at once. The {@link
+   * KeyForwarder} replicates it at the gateways.
+   */
   private Dataset planIteration(Recursion recursion, Relation relation, List<Dataset> earlier) {
     List<Variable> columns = createColumns(recursion.columns());
     Dataset rows = builder.planRenamed(relation, Demand.ALL_ROWS, columns);

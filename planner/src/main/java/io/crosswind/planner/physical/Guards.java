@@ -46,6 +46,17 @@ final class Guards {
     return addGuard(new Operation.Guard(guardId, Long.MAX_VALUE, 1), rows, witness);
   }
 
+  /** Returns {@code rows} if none of {@code witnesses} has any. */
+  Dataset requireAllEmpty(long guardId, Dataset rows, List<Dataset> witnesses) {
+    return requireEmpty(
+        guardId,
+        rows,
+        dataflow.createDataset(
+            witnesses.stream().flatMap(each -> each.getFragments().stream()).toList(),
+            witnesses.getFirst().getEstimate(),
+            Dataset.Properties.NONE));
+  }
+
   /** Records that a UNION ALL is ordered, although its first rows wait for no later branch. */
   void recordConcatenation() {
     hasConcatenation = true;

@@ -86,7 +86,8 @@ public final class PlanBuilder {
     Relation root = query.root;
     Dataset result =
         query.allowsNodeStages()
-            ? guards.holdResult(root, planRelation(root, Demand.ALL_ROWS))
+            ? new KeyForwarder(this)
+                .forwardKeys(guards.holdResult(root, planRelation(root, Demand.ALL_ROWS)))
             : new PostgresPlanner(this).planRoot(root);
     ChunkingPolicy chunking = ChunkingPolicy.NEVER;
     if (query.isEnabled(Rewrite.CHUNKING)) {

@@ -16,7 +16,8 @@ public enum Rewrite {
   TOP_N_PUSHDOWN,
   JAVA_OPERATORS,
   CHUNKING,
-  GATEWAY_FILTER;
+  GATEWAY_FILTER,
+  KEY_FORWARDING;
 
   /** The option name that disables every rewrite. */
   public static final String ALL = "all";

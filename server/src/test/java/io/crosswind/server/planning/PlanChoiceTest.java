@@ -174,6 +174,48 @@ class PlanChoiceTest {
     assertThat(listServers(createPlan(sql, 8, Set.of()))).containsExactly("billing");
   }
 
+  @Test
+  void passesTheKeysOfARecursionBetweenGateways() {
+    String sql =
+        """
+        WITH RECURSIVE walk(id) AS (SELECT user_id::bigint FROM sales WHERE id IN (7, 8) UNION ALL
+        SELECT s.user_id FROM walk w JOIN sales s ON s.id = w.id) TABLE walk\
+        """;
+    assertThat(listKeyProducers(createPlan(sql), "far1"))
+        .filteredOn(stage -> stage.site() instanceof Site.Node)
+        .isNotEmpty()
+        .allMatch(stage -> stage.site().node().equals("far"));
+    assertThat(listKeyProducers(createPlan(sql, "key_forwarding"), "far1"))
+        .anyMatch(stage -> stage.site().equals(new Site.Node("home", 0)));
+  }
+
+  @Test
+  void forwardsTheFirstRowOnlyOfAUniqueKey() {
+    String sql =
+        "SELECT v.page FROM users u JOIN sales s ON s.id = u.team JOIN visits v ON v.key = s.item WHERE %s";
+    Plan plan = createPlan(sql.formatted("u.id = 7"));
+    assertThat(listKeyProducers(plan, "far1"))
+        .filteredOn(stage -> stage.site() instanceof Site.Node)
+        .singleElement()
+        .matches(stage -> evaluates(stage, Relation.Limit.class));
+    assertThat(plan.stages().getLast().operation()).isInstanceOf(Operation.Guard.class);
+    assertThat(createPlan(sql.formatted("u.id IN (7, 8)")).stages())
+        .noneMatch(stage -> stage.operation() instanceof Operation.Guard);
+    assertThat(createPlan(sql.formatted("u.id = 7"), "fallible_pushdown").stages())
+        .as("the plan after a data error")
+        .noneMatch(stage -> stage.operation() instanceof Operation.Guard);
+  }
+
+  private static List<Stage> listKeyProducers(Plan plan, String server) {
+    List<Long> producerIds =
+        plan.stages().stream()
+            .filter(stage -> stage.site().getName().equals(server))
+            .flatMap(stage -> stage.inputs().stream())
+            .flatMap(input -> input.producerIds().stream())
+            .toList();
+    return plan.stages().stream().filter(stage -> producerIds.contains(stage.id())).toList();
+  }
+
   private static Plan createPlan(String sql, String... disabledRewrites) {
     return createPlan(sql, 1, Set.of(disabledRewrites));
   }

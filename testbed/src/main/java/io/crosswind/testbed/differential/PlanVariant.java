@@ -28,6 +28,7 @@ enum PlanVariant {
           "java_operators",
           "chunking",
           "gateway_filter",
+          "key_forwarding",
           "fallible_pushdown");
 
   Map<String, String> createSettings(Choices choices) {

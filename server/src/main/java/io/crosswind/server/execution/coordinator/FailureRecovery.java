@@ -43,7 +43,9 @@ final class FailureRecovery {
   /** The servers at which a statement failed transiently, in that order. */
   private final Set<String> retriableServers = new LinkedHashSet<>();
 
-  private boolean hasFailedGuard;
+  /** The guards that have failed in the current plan. The replicas of one count once. */
+  private final Set<Long> failedGuardIds = new LinkedHashSet<>();
+
   private @Nullable QueryError unrecoveredError;
   private @Nullable String changedSource;
 
@@ -110,6 +112,7 @@ final class FailureRecovery {
     if (error == null) {
       return Optional.empty();
     }
+    boolean hasFailedGuard = !failedGuardIds.isEmpty();
     // The planner limits how often a guard can fail, so that needs no retry budget.
     if (runningPlan.hasLostPinnedStage()
         || (hasFailedGuard ? runningPlan.hasFixedShape() : retryBudget.isExhausted())) {
@@ -121,7 +124,7 @@ final class FailureRecovery {
     }
     dispatcher.removeLostNodes().forEach(graph::discardNode);
     hasLostNode = false;
-    hasFailedGuard = false;
+    failedGuardIds.clear();
     CostModel costModel = services.telemetry().getCostModel();
     ExecutionProgress progress = graph.getProgress(System.nanoTime());
     Plan newPlan;
@@ -245,8 +248,9 @@ final class FailureRecovery {
     if (guardId.isPresent()) {
       graph.discardStage(entry);
       if (!graph.isPlanIntact()) {
-        query.planSpace().recordGuardFailure(guardId.get());
-        hasFailedGuard = true;
+        if (failedGuardIds.add(guardId.get())) {
+          query.planSpace().recordGuardFailure(guardId.get());
+        }
         unrecoveredError = FAILED_GUARD_ERROR;
       }
       return;
