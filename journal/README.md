@@ -114,6 +114,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Temporary tables](clients-temporary-tables.md)
 - [`now()` in a transaction](clients-transaction-time.md)
 - [Views as grants, and views that users save](clients-views.md)
+- [LDAP, OIDC and service accounts](security-sign-in.md)
 - [What TLS costs on the main job](security-tls-cost.md)
 
 ## Scale

@@ -17,6 +17,7 @@ import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.local.process.LocalOptions;
 import io.crosswind.server.security.Grant;
+import io.crosswind.server.security.IdentityProviders;
 import io.crosswind.server.security.UsersFile;
 import io.crosswind.server.source.postgresql.PostgresDriver;
 import io.crosswind.server.sql.view.SchemaChecker;
@@ -42,6 +43,7 @@ final class ClusterChecker {
     checkAuthorityFile(config.security(), report);
     Set<Grant> grants = readGrants(config.security(), report);
     config.nodes().forEach(node -> checkNodeCertificate(config.security(), node.id(), report));
+    checkIdentityProviders(config.security(), report);
     checkNativeLibrary(report);
     Catalog catalog =
         new SourceChecker(new PostgresDriver(System::getenv), config, report).checkSources();
@@ -83,6 +85,14 @@ final class ClusterChecker {
                     .formatted(name));
           }
         });
+  }
+
+  private static void checkIdentityProviders(SecurityConfig security, CheckReport report) {
+    try {
+      new IdentityProviders(security).listProblems().forEach(report::addError);
+    } catch (ConfigException failure) {
+      report.addError(String.valueOf(failure.getMessage()));
+    }
   }
 
   private static void checkNativeLibrary(CheckReport report) {

@@ -1,7 +1,6 @@
 package io.crosswind.server.config;
 
 import com.google.common.base.Enums;
-import com.google.common.net.InetAddresses;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -55,7 +54,7 @@ public final class ConfigLoader {
         parsePlanner(root),
         parseLimits(root),
         parsePostgres(root),
-        parseSecurity(root, nodes));
+        SecurityConfig.parseSection(root, nodes));
   }
 
   private List<NodeConfig> parseNodes(YamlValue list) {
@@ -242,40 +241,6 @@ public final class ConfigLoader {
         .orElseThrow(() ->
             value.createError(
                 "expected an IANA time zone such as Europe/London, got \"%s\"".formatted(name)));
-  }
-
-  private static SecurityConfig parseSecurity(YamlValue root, List<NodeConfig> nodes) {
-    YamlValue security = root.getSection("security", "mode", "certificate_dir", "users_file");
-    Path certificates = security.findValue("certificate_dir").map(YamlValue::asPath).orElse(null);
-    Path usersFile = security.findValue("users_file").map(YamlValue::asPath).orElse(null);
-    String mode = security.findValue("mode").map(YamlValue::asString).orElse("secure");
-    if (mode.equalsIgnoreCase("insecure")) {
-      if (certificates != null || usersFile != null) {
-        throw security
-            .getValue("mode")
-            .createError("insecure cannot be combined with certificate_dir or users_file");
-      }
-      return new SecurityConfig(true, null, null);
-    }
-    if (!mode.equalsIgnoreCase("secure")) {
-      throw security
-          .getValue("mode")
-          .createError("expected secure or insecure, got \"%s\"".formatted(mode));
-    }
-    for (NodeConfig node : nodes) {
-      if (!isLoopback(node.listenHost()) && (certificates == null || usersFile == null)) {
-        throw security.createError(
-            ("node %s listens on %s, beyond loopback, which requires security.certificate_dir and"
-                    + " security.users_file, or \"mode: insecure\"")
-                .formatted(node.id(), node.listenHost()));
-      }
-    }
-    return new SecurityConfig(false, certificates, usersFile);
-  }
-
-  private static boolean isLoopback(String host) {
-    return host.equalsIgnoreCase("localhost")
-        || (InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress());
   }
 
   private String parseRelationName(YamlValue value) {

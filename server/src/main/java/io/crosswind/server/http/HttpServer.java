@@ -44,6 +44,10 @@ public final class HttpServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);
 
   private static final int MAX_CONNECTION_COUNT = 10_000;
+
+  /** An OIDC token with 200 groups exceeds Jetty's default of 8 KiB. */
+  private static final int MAX_TOKEN_HEADER_BYTE_COUNT = 32 << 10;
+
   private static final int LISTEN_BACKLOG = 4096;
   private static final String HEALTH_PATH = "/v1/health";
   private static final Map<String, String> RESPONSE_HEADERS =
@@ -79,6 +83,10 @@ public final class HttpServer implements AutoCloseable {
 
           config.http.prefer405over404 = true;
           config.http.compressionStrategy = CompressionStrategy.NONE;
+          if (accessControl.acceptsTokens()) {
+            config.jetty.modifyHttpConfiguration(
+                http -> http.setRequestHeaderSize(MAX_TOKEN_HEADER_BYTE_COUNT));
+          }
           config.jetty.addConnector(
               (server, http) -> createConnector(server, http, address, tlsContext));
           config.jetty.modifyServer(

@@ -17,6 +17,7 @@ import java.util.Set;
 /** Authenticates a request, and refuses one that another site made a browser send. */
 final class RequestGuard {
   private static final String ANONYMOUS_USER = "anonymous";
+  private static final String BEARER_PREFIX = "Bearer ";
   private static final String CLIENT_ATTRIBUTE = Client.class.getName();
 
   private final AccessControl accessControl;
@@ -63,6 +64,13 @@ final class RequestGuard {
   }
 
   private Client authenticateClient(Context context) {
+    String authorization = Objects.requireNonNullElse(context.header("Authorization"), "");
+    if (accessControl.requiresPassword()
+        && authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+      return accessControl.verifyToken(
+          accessControl.createClient(ANONYMOUS_USER, "http", context.ip()),
+          authorization.substring(BEARER_PREFIX.length()).strip());
+    }
     Optional<BasicAuthCredentials> credentials = readCredentials(context);
     var client =
         accessControl.createClient(
@@ -77,7 +85,7 @@ final class RequestGuard {
                       SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
                       "send a user name and password with HTTP Basic authentication"))
               .getPassword();
-      accessControl.verifyPassword(client, password);
+      return accessControl.verifyPassword(client, password);
     }
     return client;
   }

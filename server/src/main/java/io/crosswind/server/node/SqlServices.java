@@ -27,7 +27,7 @@ record SqlServices(AccessControl accessControl, ViewCatalog views, RequestFactor
       Supplier<ClusterStatus> clusterStatus) {
     var accessControl =
         new AccessControl(
-            config.get().security().usersFile(),
+            config.get().security(),
             dataDirectory.resolve("audit.log"),
             () ->
                 config.get().sources().stream()

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One message from a client. Reading past its end is a protocol violation. */
 final class FrontendMessage {
-  private static final int MAX_LOGIN_BYTE_COUNT = 10_000;
+  /** PostgreSQL's limit for a password, which may be a token with many groups. */
+  private static final int MAX_LOGIN_BYTE_COUNT = 65_535;
 
   private final char type;
   private final ByteBuffer body;

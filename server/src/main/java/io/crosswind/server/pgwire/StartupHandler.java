@@ -31,6 +31,7 @@ final class StartupHandler {
   private static final int GSS_REQUEST_CODE = 80877104;
   private static final int MAJOR_VERSION = 3;
   private static final int AUTHENTICATION_OK = 0;
+  private static final int AUTHENTICATION_CLEARTEXT = 3;
   private static final int AUTHENTICATION_SASL = 10;
   private static final int AUTHENTICATION_SASL_CONTINUE = 11;
   private static final int AUTHENTICATION_SASL_FINAL = 12;
@@ -156,7 +157,10 @@ final class StartupHandler {
     String userName = Objects.requireNonNullElse(parameters.remove("user"), "");
     String database = Objects.requireNonNullElse(parameters.remove("database"), DATABASE_NAME);
     Client client = accessControl.createClient(userName, "sql", socket.getAddress());
-    if (accessControl.requiresPassword()) {
+    if (accessControl.needsCleartextPassword(client)) {
+      sendAuthentication(AUTHENTICATION_CLEARTEXT, "");
+      client = accessControl.verifyPassword(client, readPasswordMessage().readString());
+    } else if (accessControl.requiresPassword()) {
       authenticateClient(client);
     }
     accessControl.recordLogin(client);
@@ -178,26 +182,24 @@ final class StartupHandler {
   private void authenticateClient(Client client) throws IOException {
     var scram = new ScramExchange(accessControl.getVerifier(client), socket.getCertificateHash());
     sendAuthentication(AUTHENTICATION_SASL, String.join("\0", scram.listMechanisms()) + "\0\0");
-    FrontendMessage first = readSaslMessage();
+    FrontendMessage first = readPasswordMessage();
     String mechanism = first.readString();
     first.readInt();
     sendAuthentication(
         AUTHENTICATION_SASL_CONTINUE,
         scram.processFirstMessage(
             mechanism, FrontendMessage.decodeText(first.readRemainingBytes())));
-    String signature =
-        scram
-            .processFinalMessage(FrontendMessage.decodeText(readSaslMessage().readRemainingBytes()))
-            .orElseThrow(() -> accessControl.rejectLogin(client));
+    String proof = FrontendMessage.decodeText(readPasswordMessage().readRemainingBytes());
+    String signature = accessControl.attemptLogin(client, () -> scram.processFinalMessage(proof));
     sendAuthentication(AUTHENTICATION_SASL_FINAL, signature);
   }
 
-  private FrontendMessage readSaslMessage() throws IOException {
+  private FrontendMessage readPasswordMessage() throws IOException {
     int type = socket.getInput().readUnsignedByte();
     if (type != 'p') {
       throw new QueryException(
           SqlState.PROTOCOL_VIOLATION,
-          "expected SASL response, got message type %d".formatted(type));
+          "expected a password or SASL response, got message type %d".formatted(type));
     }
     return FrontendMessage.readLoginMessage(socket.getInput());
   }

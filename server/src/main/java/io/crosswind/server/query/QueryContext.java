@@ -4,6 +4,7 @@ import io.crosswind.server.config.PinnedTable;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a query's analysis sees instead of, or besides, the installed schema.
@@ -20,6 +21,8 @@ import java.util.StringJoiner;
  * @param includesText whether {@code binaryColumns} are instead the hex digits of that format, a
  *     space and their text
  * @param pinnedTables the configured tables that a query which has been taken over must read
+ * @param directoryGroups the groups of an identity provider's user, whose grants another node
+ *     checks again; null for a local user
  */
 public record QueryContext(
     List<ViewDefinition> views,
@@ -30,7 +33,8 @@ public record QueryContext(
     List<Integer> binaryColumns,
     boolean isTableInput,
     boolean includesText,
-    List<PinnedTable> pinnedTables) {
+    List<PinnedTable> pinnedTables,
+    @Nullable List<String> directoryGroups) {
   public static final QueryContext EMPTY =
       new QueryContext(List.of(), List.of(), List.of(), false, Map.of(), List.of(), false, false);
 
@@ -53,7 +57,8 @@ public record QueryContext(
         binaryColumns,
         isTableInput,
         includesText,
-        List.of());
+        List.of(),
+        null);
   }
 
   /**
@@ -96,7 +101,8 @@ public record QueryContext(
         binaryColumns,
         isTableInput,
         includesText,
-        pinnedTables);
+        pinnedTables,
+        directoryGroups);
   }
 
   public QueryContext withoutViews(List<String> names) {
@@ -109,7 +115,8 @@ public record QueryContext(
         binaryColumns,
         isTableInput,
         includesText,
-        pinnedTables);
+        pinnedTables,
+        directoryGroups);
   }
 
   public QueryContext withPinnedTables(List<PinnedTable> tables) {
@@ -122,7 +129,22 @@ public record QueryContext(
         binaryColumns,
         isTableInput,
         includesText,
-        tables);
+        tables,
+        directoryGroups);
+  }
+
+  public QueryContext withDirectoryGroups(List<String> groups) {
+    return new QueryContext(
+        views,
+        droppedViews,
+        temporaryTables,
+        isInsert,
+        parameters,
+        binaryColumns,
+        isTableInput,
+        includesText,
+        pinnedTables,
+        groups);
   }
 
   public QueryContext withOutputFormat(
@@ -136,7 +158,8 @@ public record QueryContext(
         indexes,
         isForTable,
         needsText,
-        pinnedTables);
+        pinnedTables,
+        directoryGroups);
   }
 
   /** Counts the text of {@code views} and {@code parameters}. */

@@ -1,5 +1,7 @@
 package io.crosswind.server.security;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -7,6 +9,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.concurrent.PeriodicTask;
+import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.exchange.Exchange;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,12 +21,21 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Decides what a client may do, and writes each decision to the audit log. */
 public final class AccessControl {
   private static final int COMPARISON_TIMEOUT_SECONDS = 15;
   private static final int QUORUM_TIMEOUT_SECONDS = 5;
+
+  private static final int MAX_DIRECTORY_USER_COUNT = 100_000;
+
+  private final SecurityConfig config;
+  private final IdentityProviders providers;
+  private final LoginLimiter loginLimiter = new LoginLimiter(System::nanoTime);
+
+  /** The groups at each directory user's last request, for {@link #findUser}. */
+  private final Cache<String, List<String>> recentGroups =
+      CacheBuilder.newBuilder().maximumSize(MAX_DIRECTORY_USER_COUNT).build();
 
   private final UserDirectory users;
   private final AuditLog auditLog;
@@ -31,14 +43,17 @@ public final class AccessControl {
       new UsersComparison.FirstComparison(
           CompletableFuture.completedFuture(null), CompletableFuture.completedFuture(null));
 
-  /** {@code usersFile} is null for no authentication. Throws ConfigException. */
+  /** Throws ConfigException. */
   public AccessControl(
-      @Nullable Path usersFile, Path auditLogFile, Supplier<Set<String>> sourceNames) {
+      SecurityConfig config, Path auditLogFile, Supplier<Set<String>> sourceNames) {
+    this.config = config;
+    providers = new IdentityProviders(config);
     users =
         new UserDirectory(
-            usersFile,
+            config.usersFile(),
             sourceNames,
-            new UsersHistory(auditLogFile.resolveSibling("users-history.json")));
+            new UsersHistory(auditLogFile.resolveSibling("users-history.json")),
+            config.hasIdentityProvider());
     auditLog = new AuditLog(auditLogFile);
   }
 
@@ -66,7 +81,9 @@ public final class AccessControl {
         userName,
         protocol,
         address,
-        users.findAccount(userName).map(account -> account.user().accountId()).orElse(""));
+        users.findAccount(userName).map(account -> account.user().accountId()).orElse(""),
+        null,
+        null);
   }
 
   /**
@@ -89,23 +106,117 @@ public final class AccessControl {
     }
   }
 
+  /** Returns whether an identity provider checks the client's password, and so needs its text. */
+  public boolean needsCleartextPassword(Client client) {
+    return config.hasIdentityProvider() && users.findAccount(client.userName()).isEmpty();
+  }
+
   public ScramVerifier getVerifier(Client client) {
     return users.getVerifier(client.userName());
   }
 
-  /** Throws SQLSTATE 28P01 unless {@code password} is the client's. */
-  public void verifyPassword(Client client, String password) {
-    if (!getVerifier(client).matchesPassword(password)) {
-      throw rejectLogin(client);
+  /** Returns the authenticated client. Throws like {@link #attemptLogin}. */
+  public Client verifyPassword(Client client, String password) {
+    if (!needsCleartextPassword(client)) {
+      return attemptLogin(
+          client,
+          () -> Optional.of(client).filter(_ -> getVerifier(client).matchesPassword(password)));
     }
+    boolean mayReuseLogin = client.protocol().equals("http");
+    return bindIdentity(
+        client,
+        attemptLogin(
+            client, () -> providers.verifyPassword(client.userName(), password, mayReuseLogin)));
   }
 
-  /** Records a failed login and returns its error, which is the same for an unknown user. */
-  public QueryException rejectLogin(Client client) {
-    auditLog.recordFailedLogin(client);
-    return new QueryException(
-        SqlState.INVALID_PASSWORD,
-        "password authentication failed for user \"%s\"".formatted(client.userName()));
+  /**
+   * Returns the client that an OIDC token names. Failures are not limited: a signature cannot be
+   * guessed, and all bearers at an address would share one limit.
+   */
+  public Client verifyToken(Client client, String token) {
+    Identity identity;
+    try {
+      identity = providers.verifyToken(token);
+    } catch (QueryException failure) {
+      auditLog.recordFailedLogin(client);
+      throw failure;
+    }
+    return bindIdentity(client, identity);
+  }
+
+  private Client bindIdentity(Client client, Identity identity) {
+    Client identified = client.withIdentity(identity);
+    var _ = getUser(identified);
+    return identified;
+  }
+
+  /**
+   * Returns the result of {@code verification}. If it is empty, records the failure and throws
+   * SQLSTATE 28P01, the same as for an unknown user. Throws 53000 after too many failures.
+   */
+  public <T> T attemptLogin(Client client, Supplier<Optional<T>> verification) {
+    loginLimiter.checkLimit(client);
+    Optional<T> result;
+    try {
+      result = verification.get();
+    } catch (QueryException failure) {
+      auditLog.recordFailedLogin(client);
+      throw failure;
+    }
+    loginLimiter.recordAttempt(client, result.isPresent());
+    if (result.isEmpty()) {
+      auditLog.recordFailedLogin(client);
+      throw new QueryException(
+          SqlState.INVALID_PASSWORD,
+          "password authentication failed for user \"%s\"".formatted(client.userName()));
+    }
+    return result.get();
+  }
+
+  public boolean acceptsTokens() {
+    return config.oidc() != null;
+  }
+
+  public boolean hasServiceAccounts() {
+    return !config.serviceAccounts().isEmpty();
+  }
+
+  /**
+   * Returns {@code client} acting as the user {@code role}, who must not be an administrator.
+   * Throws SQLSTATE 42501 unless it is a service account, and 22023 if there is no such user.
+   */
+  public Client assumeRole(Client client, String role) {
+    if (role.equals(client.userName())) {
+      return client;
+    }
+    var _ = getUser(client);
+    Optional<User> localUser = users.findAccount(role).map(Account::user);
+    if (client.identity() != null
+        || !config.serviceAccounts().contains(client.userName())
+        || localUser.filter(User::isAdmin).isPresent()) {
+      throw new QueryException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to set role \"%s\": only security.service_accounts may, and not to an administrator"
+              .formatted(role));
+    }
+    var viewer =
+        new Client(
+            role,
+            client.protocol(),
+            client.address(),
+            localUser.map(User::accountId).orElse(null),
+            null,
+            client);
+    return localUser.isPresent()
+        ? viewer
+        : bindIdentity(
+            viewer,
+            providers
+                .findUser(role)
+                .orElseThrow(() ->
+                    new QueryException(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        "role \"%s\" does not exist".formatted(role))));
   }
 
   public void recordLogin(Client client) {
@@ -114,6 +225,12 @@ public final class AccessControl {
 
   /** Returns the client's current rights, or throws SQLSTATE 28000 if its user has been removed. */
   public User getUser(Client client) {
+    Identity identity = client.identity();
+    if (identity != null) {
+      User user = users.createDirectoryUser(client.userName(), identity.getGroups());
+      recentGroups.put(user.name(), user.groups());
+      return user;
+    }
     User user = users.getUser(client.userName());
     if (client.accountId() != null && !client.accountId().equals(user.accountId())) {
       throw new QueryException(
@@ -131,6 +248,9 @@ public final class AccessControl {
             .filter(_ -> !name.isEmpty())
             .flatMap(users::findAccount)
             .map(Account::user)
+            .or(() ->
+                Optional.ofNullable(recentGroups.getIfPresent(name))
+                    .map(groups -> users.createDirectoryUser(name, groups)))
         : Optional.of(new User("anonymous", true, List.of()));
   }
 

@@ -33,6 +33,14 @@ public record Accounts(
         false);
   }
 
+  static Map<String, List<Grant>> resolveGroups(
+      Map<String, List<Grant>> groups, Set<String> sourceNames) {
+    return ImmutableMap.copyOf(
+        Maps.transformValues(
+            groups,
+            grants -> grants.stream().map(grant -> grant.resolveSchema(sourceNames)).toList()));
+  }
+
   /** Returns the accounts, each with its groups' grants added to its own. */
   Map<String, Account> resolveGrants(Set<String> sourceNames) {
     return ImmutableMap.copyOf(

@@ -2,8 +2,6 @@ package io.crosswind.server.security;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -17,9 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,12 +36,10 @@ final class AuditLog {
   private static final long QUOTA_BYTES_PER_SECOND = 256 << 10;
 
   private static final Duration QUOTA_BURST = Duration.ofMinutes(20);
-  private static final int MAX_QUOTA_COUNT = 100_000;
 
   private final Path file;
   private final long maxFileByteCount;
-  private final Cache<String, Long> quotaRefillNanos =
-      CacheBuilder.newBuilder().maximumSize(MAX_QUOTA_COUNT).build();
+  private final TokenBuckets<String> quotas = new TokenBuckets<>(QUOTA_BURST, System::nanoTime);
   private volatile boolean hasWriteFailed;
   private boolean needsLineBreak;
 
@@ -103,6 +97,9 @@ final class AuditLog {
             .put("user", truncateText(client.userName()))
             .put("protocol", client.protocol())
             .put("address", client.address());
+    if (client.serviceAccount() != null) {
+      entry.put("service_account", client.serviceAccount().userName());
+    }
     new TreeMap<>(details).forEach(entry::put);
     return (entry + "\n").getBytes(StandardCharsets.UTF_8);
   }
@@ -147,13 +144,7 @@ final class AuditLog {
   }
 
   private void consumeQuota(String quotaKey, int byteCount) {
-    long nowNanos = System.nanoTime();
-    long usedNanos =
-        Math.max(
-            0,
-            Objects.requireNonNullElse(quotaRefillNanos.getIfPresent(quotaKey), nowNanos)
-                - nowNanos);
-    long excessMillis = TimeUnit.NANOSECONDS.toMillis(usedNanos) - QUOTA_BURST.toMillis();
+    long excessMillis = quotas.getWaitMillis(quotaKey);
     if (excessMillis > 0) {
       throw new QueryException(
           QueryError.ofRefusal(
@@ -162,9 +153,7 @@ final class AuditLog {
                   .formatted(QUOTA_BYTES_PER_SECOND >> 10),
               excessMillis));
     }
-    quotaRefillNanos.put(
-        quotaKey,
-        nowNanos + usedNanos + TimeUnit.SECONDS.toNanos(byteCount) / QUOTA_BYTES_PER_SECOND);
+    quotas.addCost(quotaKey, Duration.ofSeconds(byteCount).dividedBy(QUOTA_BYTES_PER_SECOND));
   }
 
   /** Leaves no partial line after a failure. A FileChannel would fail in an interrupted thread. */

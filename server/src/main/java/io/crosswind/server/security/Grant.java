@@ -4,6 +4,7 @@ import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.SourceConfig;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -73,6 +74,24 @@ public record Grant(String schema, String table, boolean isAmbiguous, boolean ex
         .max(Comparator.comparingInt(String::length))
         .map(name -> new Grant(name, text.substring(name.length() + 1)))
         .orElse(this);
+  }
+
+  /** Returns grants for what both lists allow. */
+  static List<Grant> intersectGrants(List<Grant> first, List<Grant> second) {
+    return Stream.concat(selectCoveredGrants(first, second), selectCoveredGrants(second, first))
+        .distinct()
+        .toList();
+  }
+
+  private static Stream<Grant> selectCoveredGrants(List<Grant> held, List<Grant> candidates) {
+    return candidates.stream()
+        .filter(grant ->
+            held.stream()
+                .anyMatch(each -> each.coversTable(new TableName(grant.schema, grant.table))))
+        .map(grant ->
+            held.contains(ALL_TABLES) || held.contains(grant)
+                ? grant
+                : new Grant(grant.schema, grant.table, false, true));
   }
 
   boolean coversTable(TableName name) {

@@ -28,11 +28,11 @@ final class InvalidUsersFile {
   private InvalidUsersFile() {}
 
   /** Returns the readable entries of {@code text}; empty if it has none. */
-  static Optional<List<AccountLimit>> readLimits(Path file, String text, Set<String> sourceNames) {
-    Function<String, Optional<List<AccountLimit>>> reader =
+  static Optional<RightsLimit> readLimits(Path file, String text, Set<String> sourceNames) {
+    Function<String, Optional<RightsLimit>> reader =
         yaml ->
             tryRead(() -> readEntries(YamlValue.parseText(file, yaml), sourceNames))
-                .filter(limits -> !limits.isEmpty());
+                .filter(limits -> !limits.accounts().isEmpty());
     return reader.apply(text).or(() -> reader.apply(repairText(file, text)));
   }
 
@@ -66,32 +66,36 @@ final class InvalidUsersFile {
             .reduce("", (kept, line) -> isValid.test(kept + line) ? kept + line + "\n" : kept);
   }
 
-  private static List<AccountLimit> readEntries(YamlValue root, Set<String> sourceNames) {
+  private static RightsLimit readEntries(YamlValue root, Set<String> sourceNames) {
     Map<String, List<Grant>> groups = readNamedItems(root, "groups", InvalidUsersFile::readGrants);
     Map<String, String> accountIds =
         readNamedItems(root, "removed", entry -> entry.getValue("count").asString());
-    return readItems(
-        root,
-        "users",
-        entry -> {
-          String name = entry.getValue("name").asString();
-          List<Grant> grants = new ArrayList<>(readGrants(entry));
-          List<String> groupNames = readItems(entry, "groups", YamlValue::asString);
-          groupNames.forEach(group -> grants.addAll(groups.getOrDefault(group, List.of())));
-          User user =
-              entry
-                  .getValue("name")
-                  .parseWith(_ ->
-                      new User(
-                          name,
-                          tryRead(() -> entry.getValue("admin").asBoolean()).orElse(false),
-                          grants.stream().map(grant -> grant.resolveSchema(sourceNames)).toList(),
-                          groupNames,
-                          accountIds.getOrDefault(name, "")));
-          return tryRead(() -> entry.getValue("password").parseWith(ScramVerifier::parse))
-              .map(verifier -> AccountLimit.fromAccount(new Account(user, verifier)))
-              .orElseGet(() -> new AccountLimit(user, null));
-        });
+    List<AccountLimit> accounts =
+        readItems(
+            root,
+            "users",
+            entry -> {
+              String name = entry.getValue("name").asString();
+              List<Grant> grants = new ArrayList<>(readGrants(entry));
+              List<String> groupNames = readItems(entry, "groups", YamlValue::asString);
+              groupNames.forEach(group -> grants.addAll(groups.getOrDefault(group, List.of())));
+              User user =
+                  entry
+                      .getValue("name")
+                      .parseWith(_ ->
+                          new User(
+                              name,
+                              tryRead(() -> entry.getValue("admin").asBoolean()).orElse(false),
+                              grants.stream()
+                                  .map(grant -> grant.resolveSchema(sourceNames))
+                                  .toList(),
+                              groupNames,
+                              accountIds.getOrDefault(name, "")));
+              return tryRead(() -> entry.getValue("password").parseWith(ScramVerifier::parse))
+                  .map(verifier -> AccountLimit.fromAccount(new Account(user, verifier)))
+                  .orElseGet(() -> new AccountLimit(user, null));
+            });
+    return new RightsLimit(accounts, Accounts.resolveGroups(groups, sourceNames));
   }
 
   private static List<Grant> readGrants(YamlValue entry) {

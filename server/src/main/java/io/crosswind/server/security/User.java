@@ -24,8 +24,7 @@ public record User(
   private static final int MAX_NAME_LENGTH = 63;
 
   public User {
-    int length = name.getBytes(StandardCharsets.UTF_8).length;
-    if (length == 0 || length > MAX_NAME_LENGTH || !name.matches("[^:\\p{Cntrl}]*")) {
+    if (!isValidName(name)) {
       throw new IllegalArgumentException(
           "a user name must have 1 to %d bytes, and no colon or control character"
               .formatted(MAX_NAME_LENGTH));
@@ -34,6 +33,11 @@ public record User(
 
   public User(String name, boolean isAdmin, List<Grant> grants) {
     this(name, isAdmin, grants, List.of(), "");
+  }
+
+  static boolean isValidName(String name) {
+    return name.getBytes(StandardCharsets.UTF_8).length <= MAX_NAME_LENGTH
+        && name.matches("[^:\\p{Cntrl}]+");
   }
 
   /** Returns the value that identifies this account as the owner of a query or a view. */
@@ -89,23 +93,12 @@ public record User(
 
   /** Returns this user with only the rights that {@code other} has too. */
   User intersectRights(User other) {
-    return new User(
-        name,
-        isAdmin && other.isAdmin,
-        Stream.concat(selectCoveredGrants(other.grants), other.selectCoveredGrants(grants))
-            .distinct()
-            .toList(),
-        groups,
-        accountId);
-  }
-
-  private Stream<Grant> selectCoveredGrants(List<Grant> candidates) {
-    return candidates.stream()
-        .filter(grant -> canReadTable(new TableName(grant.schema(), grant.table())))
-        .map(grant ->
-            canReadAllTables() || grants.contains(grant)
-                ? grant
-                : new Grant(grant.schema(), grant.table(), false, true));
+    Set<Grant> commonGrants = new LinkedHashSet<>(isAdmin ? other.grants : List.of());
+    commonGrants.addAll(other.isAdmin ? grants : List.of());
+    if (!isAdmin && !other.isAdmin) {
+      commonGrants.addAll(Grant.intersectGrants(grants, other.grants));
+    }
+    return new User(name, isAdmin && other.isAdmin, List.copyOf(commonGrants), groups, accountId);
   }
 
   private boolean isBarrier(NamedRelation relation) {

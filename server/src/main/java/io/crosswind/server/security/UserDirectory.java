@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,11 @@ import org.slf4j.LoggerFactory;
  */
 final class UserDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(UserDirectory.class);
+
+  /**
+   * A local user's account ID is empty or a number, so a local user never has the same owner key.
+   */
+  private static final String DIRECTORY_ACCOUNT_ID = "directory";
 
   private static final Duration RELOAD_RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(1);
@@ -55,20 +61,34 @@ final class UserDirectory {
   private Map<String, Account> validAccounts = Map.of();
 
   /** The accounts of each node whose other file may be newer than {@link #validText}. */
-  private final Map<String, List<AccountLimit>> peerLimits = new HashMap<>();
+  private final Map<String, RightsLimit> peerLimits = new HashMap<>();
 
   /** {@link #fileAccounts} within {@link #peerLimits}. */
   private Map<String, Account> accounts = Map.of();
+
+  /** The groups' grants, which are limited in the same steps as the accounts. */
+  private Map<String, List<Grant>> validGroups = Map.of();
+
+  private Map<String, List<Grant>> fileGroups = Map.of();
+  private Map<String, List<Grant>> groups = Map.of();
+
+  /** Whether a group may have members that the file does not list. */
+  private final boolean hasDirectoryUsers;
 
   private Set<Grant> allGrants = Set.of();
   private String fileVersion = "";
 
   /** Throws ConfigException if {@code file} is not a valid users file. */
   UserDirectory(@Nullable Path file, Supplier<Set<String>> sourceNames) {
-    this(file, sourceNames, new UsersHistory(null));
+    this(file, sourceNames, new UsersHistory(null), /* hasDirectoryUsers= */ false);
   }
 
-  UserDirectory(@Nullable Path file, Supplier<Set<String>> sourceNames, UsersHistory history) {
+  UserDirectory(
+      @Nullable Path file,
+      Supplier<Set<String>> sourceNames,
+      UsersHistory history,
+      boolean hasDirectoryUsers) {
+    this.hasDirectoryUsers = hasDirectoryUsers;
     this.history = history;
     this.sourceNames = sourceNames;
     this.file = file;
@@ -104,6 +124,34 @@ final class UserDirectory {
               SqlState.INVALID_AUTHORIZATION_SPECIFICATION, String.valueOf(failure.getMessage())),
           failure);
     }
+  }
+
+  /**
+   * Returns the rights of an identity provider's user. Throws SQLSTATE 28000 if {@code name} is
+   * invalid or belongs to a user of the file.
+   */
+  synchronized User createDirectoryUser(String name, List<String> directoryGroups) {
+    if (findAccount(name).isPresent() || !User.isValidName(name)) {
+      throw new QueryException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          "the identity provider's user name \"%s\" is invalid, or is that of a local user"
+              .formatted(name));
+    }
+    List<String> knownGroups =
+        directoryGroups.stream()
+            .filter(group -> group != null && groups.containsKey(group))
+            .distinct()
+            .sorted()
+            .toList();
+    return new User(
+        name,
+        false,
+        knownGroups.stream()
+            .flatMap(group -> groups.getOrDefault(group, List.of()).stream())
+            .distinct()
+            .toList(),
+        knownGroups,
+        DIRECTORY_ACCOUNT_ID);
   }
 
   /** Returns the user's verifier, or a mock if there is no such user. */
@@ -154,7 +202,8 @@ final class UserDirectory {
         isDifferent
             ? validAccounts.values().stream().map(AccountLimit::fromAccount).toList()
             : List.of(),
-        validDigest);
+        validDigest,
+        isDifferent ? validGroups : Map.of());
   }
 
   /** Returns whether {@code digest} is that of the current file or of one of its predecessors. */
@@ -170,13 +219,13 @@ final class UserDirectory {
     if (response.isOutdated()) {
       LOGGER.warn(
           "node {} has replaced this version of {}; applying what its version revokes", node, file);
-      peerLimits.put(node, response.limits());
+      peerLimits.put(node, response.toLimit());
     } else if (!hasReplaced(response.fileDigest())) {
       LOGGER.warn(
           "node {} has another version of {}, and neither is known to be newer; applying only what both allow until one is copied over the other",
           node,
           file);
-      peerLimits.put(node, response.limits());
+      peerLimits.put(node, response.toLimit());
     } else {
       peerLimits.remove(node);
     }
@@ -193,7 +242,10 @@ final class UserDirectory {
   }
 
   private void loadAccounts(ConfigFile contents, String text) {
-    validAccounts = UsersFile.parseAccounts(contents.root()).resolveGrants(sourceNames.get());
+    Accounts parsed = UsersFile.parseAccounts(contents.root());
+    validAccounts = parsed.resolveGrants(sourceNames.get());
+    validGroups = Accounts.resolveGroups(parsed.groups(), sourceNames.get());
+    fileGroups = validGroups;
     fileAccounts = validAccounts;
     if (!text.equals(validText)) {
       validText = text;
@@ -207,10 +259,16 @@ final class UserDirectory {
 
   private void applyPeerLimits() {
     accounts = fileAccounts;
-    peerLimits.values().forEach(limits -> accounts = AccountLimit.applyLimits(accounts, limits));
+    groups = fileGroups;
+    for (RightsLimit limit : peerLimits.values()) {
+      accounts = AccountLimit.applyLimits(accounts, limit.accounts());
+      groups = limit.limitGroups(groups);
+    }
     allGrants =
-        accounts.values().stream()
-            .flatMap(account -> account.user().grants().stream())
+        Stream.concat(
+                accounts.values().stream().map(account -> account.user().grants()),
+                groups.values().stream().filter(_ -> hasDirectoryUsers))
+            .flatMap(List::stream)
             .collect(Collectors.toUnmodifiableSet());
   }
 
@@ -233,10 +291,13 @@ final class UserDirectory {
       LOGGER.info("Loaded {} users from {}", accounts.size(), usersFile);
     } catch (ConfigException failure) {
       nextRetryNanos = System.nanoTime() + RELOAD_RETRY_INTERVAL.toNanos();
-      Optional<List<AccountLimit>> limits =
+      Optional<RightsLimit> limits =
           InvalidUsersFile.readLimits(usersFile, text, sourceNames.get());
       isUnreadable = limits.isEmpty();
-      limits.ifPresent(entries -> fileAccounts = AccountLimit.applyLimits(validAccounts, entries));
+      limits.ifPresent(limit -> {
+        fileAccounts = AccountLimit.applyLimits(validAccounts, limit.accounts());
+        fileGroups = limit.limitGroups(validGroups);
+      });
       applyPeerLimits();
       if (!loadError.equals(failure.getMessage())) {
         loadError = String.valueOf(failure.getMessage());

@@ -30,8 +30,17 @@ final class UsersComparison {
    *
    * @param isOutdated whether it has replaced the requester's
    * @param limits its accounts, if the files differ
+   * @param groups its groups' grants, if the files differ
    */
-  record Response(boolean isOutdated, List<AccountLimit> limits, String fileDigest) {}
+  record Response(
+      boolean isOutdated,
+      List<AccountLimit> limits,
+      String fileDigest,
+      Map<String, List<Grant>> groups) {
+    RightsLimit toLimit() {
+      return new RightsLimit(limits, groups);
+    }
+  }
 
   /**
    * The progress of the comparisons after this node's start.

@@ -82,7 +82,7 @@ public final class TestCluster implements AutoCloseable {
             directory,
             nodeCount,
             nodeKeys,
-            configChange.apply(formatSections(source.getPort())) + security);
+            configChange.apply(security + formatSections(source.getPort())));
     if (isSecured) {
       runCommand("", "create-certificates");
       runCommand(PASSWORD, "add-user", "root", "--admin");
@@ -122,7 +122,12 @@ public final class TestCluster implements AutoCloseable {
   /** Like {@link #startWithConfig}, with TLS and the users of {@link #getSecured}. */
   public static TestCluster startSecuredWithConfig(UnaryOperator<String> configChange)
       throws IOException {
-    return new TestCluster(1, true, "", configChange);
+    return startSecuredWithConfig(1, configChange);
+  }
+
+  public static TestCluster startSecuredWithConfig(
+      int nodeCount, UnaryOperator<String> configChange) throws IOException {
+    return new TestCluster(nodeCount, true, "", configChange);
   }
 
   /** Starts one node for one test, with the given {@code memory_mb}. */
@@ -166,7 +171,7 @@ public final class TestCluster implements AutoCloseable {
             change.apply(Files.readString(directory.resolve("crosswind.yaml")))));
   }
 
-  void waitUntilReady(int nodeIndex) {
+  public void waitUntilReady(int nodeIndex) {
     TestPostgres.waitUntil(() -> canQuerySources(nodeIndex));
   }
 
@@ -193,7 +198,7 @@ public final class TestCluster implements AutoCloseable {
     return runningNodes.get(nodeIndex).getCluster();
   }
 
-  Path getDataDirectory(int nodeIndex) {
+  public Path getDataDirectory(int nodeIndex) {
     return directory.resolve(getNode(nodeIndex).id());
   }
 

@@ -14,6 +14,7 @@ import io.crosswind.server.cluster.querylog.QueryLog;
 import io.crosswind.server.cluster.querylog.SavedQuery;
 import io.crosswind.server.cluster.view.SavedView;
 import io.crosswind.server.cluster.view.ViewTransaction;
+import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.http.ApiClient;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
@@ -531,7 +532,10 @@ class UpgradeTest {
 
   private static void assertUsers(Path directory) {
     var accessControl =
-        new AccessControl(directory.resolve("users.yaml"), directory.resolve("audit.log"), Set::of);
+        new AccessControl(
+            new SecurityConfig(false, null, directory.resolve("users.yaml")),
+            directory.resolve("audit.log"),
+            Set::of);
     Client client = accessControl.createClient("analyst", "sql", "127.0.0.1");
     accessControl.verifyPassword(client, TestCluster.PASSWORD);
     assertThat(accessControl.getUser(client).grants())

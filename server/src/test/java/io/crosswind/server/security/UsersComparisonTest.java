@@ -44,6 +44,28 @@ class UsersComparisonTest {
     assertThat(compareFiles(currentFile, currentFile).getUser("analyst").grants()).hasSize(1);
   }
 
+  @Test
+  void revocationFromAGroupReachesDirectoryUsers() throws IOException {
+    List<Grant> grants = List.of(Grant.parse("orders"), Grant.parse("invoices"));
+    UsersFile.updateAccounts(currentFile, accounts -> accounts.groups().put("sales", grants));
+    String text = Files.readString(currentFile);
+    Files.writeString(outdatedFile, text);
+    var users = new UserDirectory(currentFile, Set::of);
+    assertThat(users.createDirectoryUser("ana", List.of("sales", "other")).grants())
+        .isEqualTo(grants);
+
+    Files.writeString(currentFile, text.replace("invoices", "customers"));
+    assertThat(
+            compareFiles(outdatedFile, currentFile)
+                .createDirectoryUser("ana", List.of("sales"))
+                .grants())
+        .containsExactly(grants.getFirst());
+    Files.writeString(
+        currentFile, text.replace("invoices", "customers").replace("version:", "versio:"));
+    assertThat(users.createDirectoryUser("ana", List.of("sales")).grants())
+        .containsExactly(grants.getFirst());
+  }
+
   private void writeUser(String name, String grant) throws IOException {
     var account =
         new Account(

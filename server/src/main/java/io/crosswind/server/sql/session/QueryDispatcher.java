@@ -176,6 +176,10 @@ public final class QueryDispatcher {
     queryService.cancelQuery(report.id());
   }
 
+  AccessControl getAccessControl() {
+    return accessControl;
+  }
+
   ViewWriter createViewWriter(Client client, Consumer<Notice> notices) {
     return new ViewWriter(views, accessControl, requests, client, notices);
   }
@@ -199,7 +203,14 @@ public final class QueryDispatcher {
       long receivedNanos,
       CancellationToken cancellation) {
     QueryRequest request =
-        session.createRequest(client, query, context, parameterValues, receivedNanos);
+        session.createRequest(
+            client,
+            query,
+            client.identity() == null
+                ? context
+                : context.withDirectoryGroups(accessControl.getUser(client).groups()),
+            parameterValues,
+            receivedNanos);
     if (config.get().limits().maxEstimateMs() > 0
         && !query.tables().isEmpty()
         && !request.options().assumedConditions().isEmpty()) {

@@ -4,7 +4,6 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryRequest;
-import io.crosswind.server.security.Client;
 import io.crosswind.server.sql.evaluation.RowStream;
 import io.crosswind.server.sql.parser.Statement;
 import java.util.List;
@@ -12,7 +11,10 @@ import java.util.function.Consumer;
 
 /** Starts the queries of one session, and sends their notices to its client. */
 record QueryStarter(
-    QueryDispatcher dispatcher, Client client, Transaction transaction, Consumer<Notice> notices) {
+    QueryDispatcher dispatcher,
+    SessionRole role,
+    Transaction transaction,
+    Consumer<Notice> notices) {
   private static final String SQL_STATE_WARNING = "01000";
 
   RowStream startQuery(
@@ -29,7 +31,7 @@ record QueryStarter(
     var cancellation = new CancellationToken();
     try (var _ = RowStream.forwardCancellation(request, cancellation)) {
       return dispatcher.startQuery(
-          client,
+          role.resolveClient(portal.parameters),
           createRequest(portal, query, receivedNanos, request),
           transaction.getTables(),
           portal,
@@ -50,7 +52,7 @@ record QueryStarter(
             /* replacesNow= */ query.tables().isEmpty());
     QueryRequest created =
         dispatcher.createRequest(
-            client,
+            role.resolveClient(portal.parameters),
             portal.parameters,
             query,
             portal

@@ -352,6 +352,11 @@ public final class RequestFactory implements RequestBuilder {
 
   @Override
   public QueryRequest buildRequest(ClientQuery origin, Instant submissionTime) {
+    var client = Client.ofAcceptedQuery(origin.user(), origin.context().directoryGroups());
+    if (client.identity() != null) {
+      // The analysis looks grants up by name, and this node may not have seen the user yet.
+      var _ = accessControl.getUser(client);
+    }
     var days =
         new RelativeDays(
             database,
@@ -368,7 +373,7 @@ public final class RequestFactory implements RequestBuilder {
             new CancellationToken(),
             () -> analysis.apply(days.replaceInSql(origin.sql(), analysis)));
     return completeRequest(
-        new Client(origin.user(), "cluster", ""),
+        client,
         new QueryRequest(origin, query, days.replaceInParameters(origin.parameterValues(), query)));
   }
 

@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,12 +43,12 @@ public final class Session implements AutoCloseable {
       QueryError.of(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
 
   private final QueryDispatcher dispatcher;
-  private final Client client;
+  private final SessionRole role;
   private final SessionObjects objects;
   private final Transaction transaction;
   private final QueryStarter queryStarter;
   private final StateChanger stateChanger;
-  private final ViewWriter viewWriter;
+  private final Supplier<ViewWriter> viewWriter;
   private final TableWriter tableWriter;
   private final ImportedTypeOids importedTypeOids;
   private volatile CancellationToken request = new CancellationToken();
@@ -61,22 +62,22 @@ public final class Session implements AutoCloseable {
       List<Map.Entry<String, String>> startupParameters,
       Consumer<Notice> notices) {
     this.dispatcher = dispatcher;
-    this.client = client;
+    role = new SessionRole(dispatcher.getAccessControl(), client);
     objects = new SessionObjects(dispatcher.createMemoryAccount(client));
     SessionParameters initialParameters = dispatcher.createParameters(client, startupParameters);
 
-    viewWriter = dispatcher.createViewWriter(client, notices);
+    viewWriter = () -> dispatcher.createViewWriter(role.resolveClient(getParameters()), notices);
     transaction =
         new Transaction(
             initialParameters,
             dispatcher.createMemoryAccount(client),
             notices,
             objects,
-            viewWriter::commitViews,
-            viewWriter.views()::isConfigured);
-    queryStarter = new QueryStarter(dispatcher, client, transaction, notices);
+            pending -> viewWriter.get().commitViews(pending),
+            dispatcher.createViewWriter(client, notices).views()::isConfigured);
+    queryStarter = new QueryStarter(dispatcher, role, transaction, notices);
     stateChanger =
-        new StateChanger(initialParameters, transaction, objects, dispatcher.getEvaluator());
+        new StateChanger(initialParameters, transaction, objects, role, dispatcher.getEvaluator());
     importedTypeOids = new ImportedTypeOids(dispatcher.getEvaluator());
     tableWriter =
         new TableWriter(
@@ -85,7 +86,7 @@ public final class Session implements AutoCloseable {
             () ->
                 new TableEditor(
                     dispatcher.getEvaluator(),
-                    client.userName(),
+                    role.resolveClient(getParameters()).userName(),
                     getParameters(),
                     transaction.getClock().getTimes(),
                     request,
@@ -140,7 +141,7 @@ public final class Session implements AutoCloseable {
         .anyMatch(text -> new TokenCursor(text).acceptAnyToken("commit", "end"))) {
       dispatcher
           .getEvaluator()
-          .checkSyntax(sql.replaceFirst("^\uFEFF", " "), client.userName(), request);
+          .checkSyntax(sql.replaceFirst("^\uFEFF", " "), role.login().userName(), request);
     }
   }
 
@@ -190,7 +191,13 @@ public final class Session implements AutoCloseable {
         text ->
             dispatcher
                 .getRequests()
-                .analyzeQuery(client, text, parameterTypeOids, parameters, context, request);
+                .analyzeQuery(
+                    role.resolveClient(parameters),
+                    text,
+                    parameterTypeOids,
+                    parameters,
+                    context,
+                    request);
     SqlFragment queryText = statement.query();
     // The analysis of a transaction's first statement has its date.
     if (!clock.transactionTime().equals(clock.statementTime())) {
@@ -358,7 +365,7 @@ public final class Session implements AutoCloseable {
                   tableWriter.executeWrite(
                       write, portal, rows -> sendRows(portal, Long.MAX_VALUE, rows), copySource));
           case Statement.ViewWrite write ->
-              Optional.of(viewWriter.executeWrite(write, portal, transaction, request));
+              Optional.of(viewWriter.get().executeWrite(write, portal, transaction, request));
           case Statement.Empty _ -> Optional.of("");
         };
     finishStatement();
@@ -438,7 +445,7 @@ public final class Session implements AutoCloseable {
           dispatcher
               .getRequests()
               .addLimit(
-                  client,
+                  role.resolveClient(portal.parameters),
                   portal.prepared.getQuery(),
                   maxRowCount,
                   portal.parameters,
@@ -476,7 +483,9 @@ public final class Session implements AutoCloseable {
       case Statement.Explain explain -> {
         QueryRequest query =
             queryStarter.createRequest(portal, portal.prepared.getQuery(), receivedNanos, request);
-        List<String> lines = dispatcher.explainQuery(client, query, explain.isAnalyze(), request);
+        List<String> lines =
+            dispatcher.explainQuery(
+                role.resolveClient(portal.parameters), query, explain.isAnalyze(), request);
         yield RowStream.ofRows(1, lines.stream().map(List::of).toList());
       }
       case Statement.Show(String name) ->

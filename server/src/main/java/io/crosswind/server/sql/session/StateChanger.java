@@ -16,6 +16,7 @@ record StateChanger(
     SessionParameters initialParameters,
     Transaction transaction,
     SessionObjects objects,
+    SessionRole role,
     LocalEvaluator evaluator) {
   String changeState(Statement.StateChange statement) {
     return switch (statement) {
@@ -25,8 +26,10 @@ record StateChanger(
         String newValue =
             value == null
                 ? initialParameters.findAssignedValue(set.name())
-                : ParameterRules.normalizeValue(
-                    set.name(), value, transaction.getParameters(), evaluator);
+                : role.handlesParameter(set.name())
+                    ? role.checkRole(value)
+                    : ParameterRules.normalizeValue(
+                        set.name(), value, transaction.getParameters(), evaluator);
         transaction.changeParameters(
             values -> values.withValue(set.name(), newValue),
             set.isLocal() || set.name().equals(SessionParameters.READ_ONLY));
@@ -34,7 +37,12 @@ record StateChanger(
       }
       case Statement.ResetAll _ -> {
         boolean wasReadOnly = transaction.isReadOnly();
-        transaction.changeParameters(_ -> initialParameters, false);
+        // As in PostgreSQL, the role stays.
+        transaction.changeParameters(
+            values ->
+                initialParameters.withValue(
+                    SessionRole.PARAMETER, values.findAssignedValue(SessionRole.PARAMETER)),
+            false);
         transaction.setReadOnly(wasReadOnly);
         yield "RESET";
       }

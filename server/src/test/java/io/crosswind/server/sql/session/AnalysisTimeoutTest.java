@@ -9,6 +9,7 @@ import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.cluster.view.ViewSnapshot;
 import io.crosswind.server.cluster.view.ViewStore;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.local.process.LocalOptions;
@@ -82,7 +83,9 @@ class AnalysisTimeoutTest {
 
   private Session openSession(Path directory, InvocationHandler handler) throws IOException {
     ClusterConfig config = TestConfigs.createConfig(directory, 1, "sources: []");
-    var accessControl = new AccessControl(null, directory.resolve("audit.log"), Set::of);
+    var accessControl =
+        new AccessControl(
+            new SecurityConfig(true, null, null), directory.resolve("audit.log"), Set::of);
     var views =
         new ViewCatalog(
             () -> config, database, Reflection.newProxy(ViewStore.class, handler), accessControl);

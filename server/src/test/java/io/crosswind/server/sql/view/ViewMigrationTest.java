@@ -18,6 +18,7 @@ import io.crosswind.server.cluster.view.ViewSnapshot;
 import io.crosswind.server.cluster.view.ViewStore;
 import io.crosswind.server.cluster.view.ViewTransaction;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.local.process.LocalOptions;
@@ -108,7 +109,8 @@ class ViewMigrationTest {
               () -> config,
               database,
               store,
-              new AccessControl(null, directory.resolve("audit.log"), Set::of));
+              new AccessControl(
+                  new SecurityConfig(true, null, null), directory.resolve("audit.log"), Set::of));
 
       views.installCatalog(
           new Catalog(

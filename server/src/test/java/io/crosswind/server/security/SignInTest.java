@@ -1,0 +1,350 @@
+package io.crosswind.server.security;
+
+import static io.crosswind.server.node.TestCluster.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import com.unboundid.ldap.sdk.ModificationType;
+import io.crosswind.server.config.ConfigLoader;
+import io.crosswind.server.config.NodeCertificate;
+import io.crosswind.server.http.ApiClient;
+import io.crosswind.server.node.TestCluster;
+import io.crosswind.server.postgres.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Logs in to two nodes through OpenLDAP and with OIDC tokens. */
+class SignInTest {
+  private static final String SECRET = "pässword (1)*";
+  private static final String ORDER_COUNT = "SELECT count(*) FROM orders";
+
+  private static TestLdap ldap;
+  private static TestIssuer issuer;
+  private static TestCluster cluster;
+  private static Path authorityFile;
+
+  @BeforeAll
+  static void startServers(@TempDir Path directory) throws Exception {
+    assumeTrue(Files.exists(TestLdap.SLAPD), "run scripts/setup --tests to install OpenLDAP");
+    String command =
+        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=provider -addext subjectAltName=IP:127.0.0.1 -keyout key.pem -out certificate.pem";
+    TestCluster.runProcess(
+        new ProcessBuilder("sh", "-c", command).directory(directory.toFile()), "");
+    authorityFile = directory.resolve("certificate.pem");
+    var certificate =
+        new NodeCertificate(authorityFile, authorityFile, directory.resolve("key.pem"));
+    ldap = new TestLdap(directory.resolve("ldap"), certificate);
+    issuer = new TestIssuer(certificate);
+    Path passwordFile =
+        Files.writeString(directory.resolve("bind-password"), TestLdap.ADMIN_PASSWORD + "\r\n");
+    String keys =
+        """
+        users_file: users.yaml, service_accounts: [analyst],
+          oidc: {issuer: '%s', ca_file: %s, audience: crosswind},
+          ldap: {url: 'ldaps://127.0.0.1:%d', ca_file: %2$s, recheck_interval_s: 1,
+            user_dn_pattern: 'uid={user},ou=people,dc=example,dc=com',
+            group_base_dn: 'ou=groups,dc=example,dc=com', bind_dn: '%s', bind_password_file: %s}\
+        """
+            .formatted(
+                issuer.getUrl(), authorityFile, ldap.tlsPort, TestLdap.ADMIN_DN, passwordFile);
+    cluster =
+        TestCluster.startSecuredWithConfig(
+            2,
+            text ->
+                text.replace("users_file: users.yaml", keys)
+                    .replace(
+                        "views:\n",
+                        "views:\n  - {name: first_salary, sql: 'SELECT min(amount) FROM salaries'}\n"));
+    cluster.runCommand("", "add-group", "sales", "--grant", "orders");
+    cluster.runCommand("", "add-group", "payroll", "--grant", "salaries");
+    cluster.runCommand("", "add-group", "europe", "--grant", "first_salary");
+    cluster.runCommand(TestCluster.PASSWORD, "add-user", "viewer", "--group", "payroll");
+  }
+
+  @AfterAll
+  static void stopServers() {
+    if (cluster != null) {
+      cluster.close();
+      issuer.close();
+      ldap.close();
+    }
+  }
+
+  @Test
+  void directoryGroupsGiveGrantsOverSqlAndHttp() throws Exception {
+    ldap.addUser("ana", SECRET, "sales", "europe");
+    assertThat(logInAndQuery("ana", SECRET, ORDER_COUNT)).isEqualTo("40000");
+    assertThat(logInAndQuery("ana", SECRET, "SELECT count(*) FROM first_salary")).isEqualTo("1");
+    assertThat(logInAndQuery("ana", SECRET, "TABLE salaries")).isEqualTo("42501");
+    assertThat(
+            logInAndQuery(
+                "ana",
+                SECRET,
+                "SELECT table_name FROM information_schema.tables WHERE table_schema = 'public' ORDER BY 1"))
+        .isEqualTo("first_salary; orders");
+    assertThat(logInAndQuery("ANA", SECRET, "SELECT current_user")).isEqualTo("ana");
+    try (var first = new ApiClient(cluster, 0, "ana", SECRET);
+        var second = new ApiClient(cluster, 1, "ana", SECRET);
+        var other = new ApiClient(cluster, 1, "viewer", TestCluster.PASSWORD)) {
+      String path = first.waitForQuery(first.postSql(ORDER_COUNT));
+      assertThat(second.getPath(path + "/results").body()).contains("40000");
+      assertThat(other.getPath(path).status()).isEqualTo(404);
+      assertThat(first.getPath("/").status()).isEqualTo(200);
+    }
+    assertThat(readAuditLog()).doesNotContain(SECRET);
+  }
+
+  @Test
+  void namesAndPasswordsAreOnlyText() throws Exception {
+    String name = "o'neil, j+(x)*\\é";
+    ldap.addUser(name, SECRET, "sales");
+    ldap.addUser("ben", SECRET, "payroll");
+    ldap.addUser("*", SECRET);
+    assertThat(logInAndQuery(name, SECRET, "SELECT current_user, count(*) FROM orders"))
+        .isEqualTo(name + "|40000");
+    assertThat(logInAndQuery("*", SECRET, "TABLE salaries")).isEqualTo("42501");
+    for (String wrongName : List.of("b*", "ben,ou=people", "missing", "a".repeat(64))) {
+      assertThat(logInAndQuery(wrongName, SECRET, "SELECT 1")).as(wrongName).isEqualTo("28P01");
+    }
+    for (String wrongPassword : List.of("", "*", SECRET + " ")) {
+      try (var client = new ApiClient(cluster, 0, "ben", wrongPassword)) {
+        assertThat(client.getPath("/v1/cluster").status()).as(wrongPassword).isEqualTo(401);
+      }
+    }
+  }
+
+  @Test
+  void providerCannotLogInAsALocalUser() throws Exception {
+    ldap.addUser("root", SECRET);
+    assertThat(logInAndQuery("root", SECRET, "SELECT 1")).isEqualTo("28P01");
+    assertThat(logInAndQuery("ROOT", SECRET, "SELECT 1")).isEqualTo("28000");
+    assertThat(sendToken(issuer.signToken(issuer.createClaims("root"))).status()).isEqualTo(401);
+  }
+
+  @Test
+  void openSessionLosesARemovedGroupAndEndsWithItsUser() throws Exception {
+    ldap.addUser("cem", SECRET, "sales", "payroll");
+    try (Connection session = connect("cem", SECRET);
+        var client = new ApiClient(cluster, 0, "cem", SECRET)) {
+      assertThat(runQuery(session, "SELECT FROM salaries LIMIT 0")).isEmpty();
+      assertThat(client.getPath("/v1/cluster").status()).isEqualTo(200);
+      ldap.changeGroup("payroll", ModificationType.DELETE, "cem");
+      TestPostgres.waitUntil(() -> runQuery(session, "TABLE salaries").equals("42501"));
+      assertThat(runQuery(session, ORDER_COUNT)).isEqualTo("40000");
+      ldap.removeUser("cem");
+      TestPostgres.waitUntil(() -> runQuery(session, ORDER_COUNT).equals("28000"));
+      TestPostgres.waitUntil(() -> client.getPath("/v1/cluster").status() == 401);
+    }
+  }
+
+  @Test
+  void outageAdmitsOnlyLocalUsersAndKeepsOpenSessions() throws Exception {
+    ldap.addUser("dee", SECRET, "sales");
+    try (Connection session = connect("dee", SECRET);
+        var newClient = new ApiClient(cluster, 1, "dee", SECRET)) {
+      ldap.close();
+      assertThat(logInAndQuery("dee", SECRET, "SELECT 1")).isEqualTo("57P03");
+      assertThat(newClient.getPath("/v1/cluster").status()).isEqualTo(503);
+      assertThat(logInAndQuery("root", TestCluster.PASSWORD, ORDER_COUNT)).isEqualTo("40000");
+      assertThat(cluster.runCommand("", "check")).contains("security.ldap: ldaps://127.0.0.1");
+      assertThat(runQuery(session, ORDER_COUNT)).isEqualTo("40000");
+    } finally {
+      ldap.restartServer();
+    }
+    assertThat(logInAndQuery("dee", SECRET, ORDER_COUNT)).isEqualTo("40000");
+  }
+
+  @Test
+  void directoryNeedsATrustedCertificateForItsHost() throws Exception {
+    ldap.addUser("eli", SECRET, "sales");
+    for (String url : List.of("ldaps://HOST:" + ldap.tlsPort, "ldap://HOST:" + ldap.startTlsPort)) {
+      assertThat(
+              createDirectory(url.replace("HOST", "127.0.0.1"), authorityFile)
+                  .bindUser("eli", SECRET))
+          .contains(new Identity.Fixed("eli", List.of("sales")));
+      for (LdapDirectory untrusted :
+          List.of(
+              createDirectory(url.replace("HOST", "localhost"), authorityFile),
+              createDirectory(url.replace("HOST", "127.0.0.1"), cluster.getAuthorityFile()))) {
+        assertThatThrownBy(() -> untrusted.bindUser("eli", SECRET), "%s", url)
+            .hasMessageContaining("the LDAP directory is unavailable");
+      }
+    }
+  }
+
+  @Test
+  void repeatedFailuresAreRefusedWithoutLockingOutOtherUsers() throws Exception {
+    ldap.addUser("fay", SECRET);
+    cluster.runCommand(TestCluster.PASSWORD, "add-user", "guessed");
+    for (String name : List.of("fay", "guessed")) {
+      assertThat(logInAndQuery(name, "wrong", "SELECT 1")).isEqualTo("28P01");
+      TestPostgres.waitUntil(() -> logInAndQuery(name, "wrong", "SELECT 1").equals("53000"));
+    }
+    assertThat(logInAndQuery("root", TestCluster.PASSWORD, "SELECT 1")).isEqualTo("1");
+  }
+
+  @Test
+  void tokenIsABearerValueOrThePasswordOfItsUser() throws Exception {
+    String[] groups =
+        IntStream.range(0, 200)
+            .mapToObj(index -> index == 0 ? "sales" : "%036d".formatted(index))
+            .toArray(String[]::new);
+    String token = issuer.signToken(issuer.createClaims("gus", groups));
+    assertThat(logInAndQuery("gus", token, "SELECT current_user, count(*) FROM orders"))
+        .isEqualTo("gus|40000");
+    assertThat(logInAndQuery("gus", token, "TABLE salaries")).isEqualTo("42501");
+    assertThat(logInAndQuery("hal", token, "SELECT 1")).isEqualTo("28P01");
+    try (var client = new ApiClient(cluster, 1, "gus", token)) {
+      String path = client.waitForQuery(sendToken(token));
+      assertThat(client.getPath(path + "/results").body()).contains("40000");
+    }
+    issuer.rotateKey();
+    String rotated = issuer.signToken(issuer.createClaims("gus").claim("groups", "sales"));
+    TestPostgres.waitUntil(() -> logInAndQuery("gus", rotated, ORDER_COUNT).equals("40000"));
+    assertThat(readAuditLog()).doesNotContain(token);
+  }
+
+  @Test
+  void invalidTokensAreRefused() throws Exception {
+    long nowSeconds = Instant.now().getEpochSecond();
+    var keyAsSecret =
+        new SignedJWT(
+            new JWSHeader.Builder(JWSAlgorithm.HS256).keyID(issuer.getKey().getKeyID()).build(),
+            issuer.createClaims("ida", "sales").build());
+    keyAsSecret.sign(new MACSigner(issuer.getKey().toRSAPublicKey().getEncoded()));
+    String valid = issuer.signToken(issuer.createClaims("ida", "sales"));
+    TestPostgres.waitUntil(() -> sendToken(valid).status() == 202);
+    for (String token :
+        List.of(
+            "",
+            "a.b.c",
+            keyAsSecret.serialize(),
+            new PlainJWT(issuer.createClaims("ida", "sales").build()).serialize(),
+            issuer.signToken(issuer.createClaims("ida", "sales"), TestIssuer.generateKey()),
+            issuer.signToken(issuer.createClaims("ida", "sales").audience("other")),
+            issuer.signToken(issuer.createClaims("ida", "sales").issuer(issuer.getUrl() + "2")),
+            issuer.signToken(issuer.createClaims("ida", "sales").claim("exp", nowSeconds - 1)),
+            issuer.signToken(issuer.createClaims("ida", "sales").claim("exp", null)),
+            issuer.signToken(issuer.createClaims("ida", "sales").claim("nbf", nowSeconds + 900)),
+            issuer.signToken(issuer.createClaims("ida", "sales").subject(null)),
+            issuer.signToken(issuer.createClaims("ida:1", "sales")))) {
+      assertThat(sendToken(token).status()).as(token).isEqualTo(401);
+    }
+  }
+
+  @Test
+  void anotherNodeTakesOverTheQueryOfATokenThatItHasNotSeen() throws Exception {
+    String token = issuer.signToken(issuer.createClaims("jon", "sales"));
+    Path results = cluster.getDataDirectory(0).resolve("results");
+    Path movedResults = Files.move(results, results.resolveSibling("moved-results"));
+    Files.createFile(results);
+    try (var root = new ApiClient(cluster, 1, "root", TestCluster.PASSWORD)) {
+      JsonNode report = root.getPath(root.waitForQuery(sendToken(token))).parseJson();
+      assertThat(report.path("state").asText()).as(report.toString()).isEqualTo("succeeded");
+      assertThat(report.path("node").asText()).isEqualTo("n1");
+    } finally {
+      Files.delete(results);
+      Files.move(movedResults, results);
+      cluster.waitUntilReady(0);
+    }
+  }
+
+  @Test
+  void serviceAccountActsAsAViewer() throws Exception {
+    ldap.addUser("kim", SECRET, "sales");
+    try (Connection service = connect("analyst", TestCluster.PASSWORD);
+        var statement = service.createStatement();
+        var customers = service.prepareStatement("SELECT count(*) FROM customers")) {
+      assertThat(customers.execute()).isTrue();
+      statement.execute("SET ROLE kim");
+      assertThatThrownBy(customers::execute).hasMessageContaining("permission denied");
+      statement.execute("RESET ALL");
+      assertThat(runQuery(service, "SELECT current_user, count(*) FROM orders WHERE id <= 77"))
+          .isEqualTo("kim|77");
+      assertThat(
+              logInAndQuery(
+                  "kim", SECRET, "SELECT count(*) FROM crosswind.queries WHERE sql LIKE '%<= 77'"))
+          .isEqualTo("1");
+      assertThat(readAuditLog().lines())
+          .anyMatch(
+              line -> line.matches(".*\"user\":\"kim\".*\"service_account\":\"analyst\".*<= 77.*"));
+
+      statement.execute("BEGIN; SET LOCAL ROLE viewer");
+      assertThat(runQuery(service, "SELECT FROM salaries LIMIT 0")).isEmpty();
+      statement.execute("COMMIT");
+      assertThat(runQuery(service, "TABLE salaries")).isEqualTo("42501");
+      assertThat(runQuery(service, "SET ROLE root")).isEqualTo("42501");
+      assertThat(runQuery(service, "SET ROLE missing")).isEqualTo("22023");
+
+      ldap.removeUser("kim");
+      TestPostgres.waitUntil(() -> !runQuery(service, ORDER_COUNT).equals("40000"));
+      statement.execute("RESET ROLE");
+      assertThat(runQuery(service, "SELECT current_user")).isEqualTo("analyst");
+    }
+    assertThat(logInAndQuery("viewer", TestCluster.PASSWORD, "SET ROLE analyst"))
+        .isEqualTo("42501");
+  }
+
+  private static LdapDirectory createDirectory(String url, Path trustedFile) throws IOException {
+    Path directory = cluster.getDirectory();
+    String text =
+        Files.readString(directory.resolve("crosswind.yaml"))
+            .replace("ldaps://127.0.0.1:" + ldap.tlsPort, url)
+            .replace(authorityFile.toString(), trustedFile.toString())
+            .replaceFirst(", bind_dn: [^}]*", "");
+    return new LdapDirectory(
+        ConfigLoader.loadConfig(Files.writeString(directory.resolve("other.yaml"), text))
+            .security()
+            .ldap());
+  }
+
+  private static Connection connect(String userName, String password) throws SQLException {
+    return cluster.connect(0, userName, "password=" + password);
+  }
+
+  /** Returns the rows, separated by semicolons, or the SQLSTATE. */
+  private static String runQuery(Connection connection, String sql) {
+    try {
+      return String.join("; ", queryRows(connection, sql));
+    } catch (SQLException failure) {
+      return failure.getSQLState();
+    }
+  }
+
+  private static String logInAndQuery(String userName, String password, String sql) {
+    try (Connection connection = connect(userName, password)) {
+      return runQuery(connection, sql);
+    } catch (SQLException failure) {
+      return failure.getSQLState();
+    }
+  }
+
+  private static ApiClient.Response sendToken(String token) {
+    try (var client = new ApiClient(cluster, 0, "", "")) {
+      return client.postSql(ORDER_COUNT, "Authorization", "Bearer " + token);
+    } catch (Exception failure) {
+      throw new IllegalStateException(failure);
+    }
+  }
+
+  private static String readAuditLog() throws IOException {
+    return Files.readString(cluster.getDataDirectory(0).resolve("audit.log"));
+  }
+}
