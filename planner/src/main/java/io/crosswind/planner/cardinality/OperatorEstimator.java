@@ -264,6 +264,10 @@ public final class OperatorEstimator {
       ValueCounts values = largest.countValues(column);
       Variable output = operation.columns().get(index);
       largest.statistics().defineVariable(output, column, values);
+      if (operation.operator() == SetOperator.UNION_ALL) {
+        // The inputs may have ranges that are far apart.
+        largest.statistics().clearSpan(output);
+      }
       restricted.put(
           output,
           new ValueCounts(

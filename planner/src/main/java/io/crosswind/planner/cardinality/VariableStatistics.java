@@ -78,6 +78,14 @@ public final class VariableStatistics {
     findOrigin(value).ifPresent(origin -> origins.put(variable, origin));
   }
 
+  /** Declares that the values of {@code variable} may lie anywhere in its stored column. */
+  void clearSpan(Variable variable) {
+    origins.computeIfPresent(
+        variable,
+        (_, origin) ->
+            new Origin(origin.column(), origin.keptFraction(), 1, origin.hasDisjointRanges()));
+  }
+
   /** Records the mean of a count or sum, if it is known to be positive. */
   void defineTotal(AggregateCall call, double rowsPerGroup) {
     double meanValue = Double.NaN;

@@ -100,8 +100,12 @@ final class KeyRangePrediction {
     }
     Map<Variable, List<Scalar>> boundsByColumn = new LinkedHashMap<>();
     for (Scalar conjunct : Scalars.listConjuncts(condition)) {
-      if (conjunct instanceof Comparison(var comparator, Variable column, Constant _)
+      if (conjunct instanceof Comparison(var comparator, Variable column, Scalar bound)
           && comparator != Comparator.NOT_EQUAL
+          && Scalars.listVariables(bound).isEmpty()
+          && !Scalars.isVolatile(bound)
+          && !Scalars.hasSubquery(bound)
+          && builder.query.canEvaluateEarly(bound)
           && KeyPredicates.hasExtremes(column.type())) {
         boundsByColumn.computeIfAbsent(column, _ -> new ArrayList<>()).add(conjunct);
       }
