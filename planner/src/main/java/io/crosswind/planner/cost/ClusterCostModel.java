@@ -1,9 +1,12 @@
 package io.crosswind.planner.cost;
 
+import com.google.common.collect.Lists;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.schema.VectorType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -91,6 +94,16 @@ public final class ClusterCostModel implements CostModel {
         + path.predictSeconds(
             ResultFormat.computeByteCount(
                 work.rowCount(), work.byteCount(), path.roundTripSeconds()));
+  }
+
+  @Override
+  public double estimateSentByteCount(Site site, List<ValueType> types, double textByteCount) {
+    return site instanceof Site.Server server
+        ? ResultFormat.computeInputByteCount(
+            Lists.transform(types, VectorType::of),
+            textByteCount,
+            getServer(server).path().roundTripSeconds())
+        : textByteCount;
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.WorkEstimate;
+import io.crosswind.planner.schema.ValueType;
 import java.util.List;
 
 /** An immutable view of the cluster and its models at one instant, from one coordinator. */
@@ -28,6 +29,11 @@ public interface CostModel {
 
   /** Returns the time to run a stage at {@code site} now, with its queue and its round trips. */
   double predictStageSeconds(Site site, WorkEstimate.Work work, double inputByteCount);
+
+  /** Returns the size of an input of {@code types} on its way into {@code site}. */
+  default double estimateSentByteCount(Site site, List<ValueType> types, double textByteCount) {
+    return textByteCount;
+  }
 
   /** Returns the time for which {@code reads} occupy the device of {@code server}; 0 if cached. */
   default double predictReadSeconds(Site.Server server, PageReads reads) {

@@ -219,13 +219,18 @@ final class PlanSimulator {
   }
 
   private void connectInput(Input input, SimulatedStage consumer, String targetNode) {
+    double byteCount = 0;
     for (long producerId : input.producerIds()) {
       Output output =
           findOrAddOutput(requireNonNull(stages.get(producerId)), input.projection(), targetNode);
       output.consumers.add(consumer);
       consumer.pendingInputCount++;
-      consumer.inputByteCount += output.byteCount;
+      byteCount += output.byteCount;
     }
+    consumer.inputByteCount +=
+        consumer.stage == null
+            ? byteCount
+            : model.estimateSentByteCount(consumer.stage.site(), input.types(), byteCount);
   }
 
   private static Output findOrAddOutput(

@@ -13,12 +13,18 @@ public final class StatementParts {
   private static final double PART_BYTE_COUNT = 8_000;
 
   /** The text whose packed form fills the initial window. */
-  private static final double ROW_PART_BYTE_COUNT = 25_000;
+  private static final double ROW_PART_BYTE_COUNT = 35_000;
+
+  /** The rate of a path on which parts are needed. */
+  private static final double CONGESTED_BYTES_PER_SECOND = 5e5;
 
   private StatementParts() {}
 
-  /** {@code byteCount} is the larger of the statement's keys and its expected result. */
-  public static int countParts(double byteCount, double roundTripSeconds) {
+  /** {@code keyByteCount} is the size on the wire, and {@code resultByteCount} that of text. */
+  public static int countParts(
+      double keyByteCount, double resultByteCount, double roundTripSeconds) {
+    double byteCount =
+        Math.max(keyByteCount, ResultFormat.computeByteCount(0, resultByteCount, roundTripSeconds));
     return roundTripSeconds < MIN_ROUND_TRIP_SECONDS
         ? 1
         : (int) Math.clamp(Math.ceil(byteCount / PART_BYTE_COUNT), 1, MAX_PART_COUNT);
@@ -27,11 +33,13 @@ public final class StatementParts {
   /**
    * Returns the parts of a statement that each repeat its work and return a share of its rows. A
    * connection that has lost packets carries about one part's bytes in a round trip, so n parts
-   * take {@code transfer / n + n * idleSeconds}.
+   * take {@code transfer / n + n * repeatedSeconds}, which includes sending the inputs again.
    */
-  public static int countRowParts(double byteCount, double idleSeconds, double roundTripSeconds) {
+  public static int countRowParts(
+      double inputByteCount, double byteCount, double idleSeconds, double roundTripSeconds) {
     double windowCount = byteCount / ROW_PART_BYTE_COUNT;
-    double bestCount = Math.sqrt(windowCount * roundTripSeconds / Math.max(idleSeconds, 1e-4));
+    double repeatedSeconds = idleSeconds + inputByteCount / CONGESTED_BYTES_PER_SECOND;
+    double bestCount = Math.sqrt(windowCount * roundTripSeconds / Math.max(repeatedSeconds, 1e-4));
     return roundTripSeconds < MIN_ROUND_TRIP_SECONDS
         ? 1
         : (int) Math.clamp(Math.min(windowCount, bestCount), 1, MAX_PART_COUNT);
@@ -42,11 +50,10 @@ public final class StatementParts {
     if (stage.operation() instanceof Operation.SourceSql sql
         && sql.splittableInput() == Operation.SourceSql.SPLITTABLE_ROWS) {
       WorkEstimate.Work work = stage.work().expected();
-      return countRowParts(work.byteCount(), work.cpuSeconds(), roundTripSeconds);
+      return countRowParts(inputByteCount, work.byteCount(), work.cpuSeconds(), roundTripSeconds);
     }
     return stage.operation() instanceof Operation.SourceSql sql && sql.splittableInput() >= 0
-        ? countParts(
-            Math.max(inputByteCount, stage.work().expected().byteCount()), roundTripSeconds)
+        ? countParts(inputByteCount, stage.work().expected().byteCount(), roundTripSeconds)
         : 1;
   }
 }

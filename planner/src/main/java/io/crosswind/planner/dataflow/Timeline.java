@@ -8,9 +8,12 @@ import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.WorkEstimate.Work;
+import io.crosswind.planner.schema.ValueType;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -121,6 +124,7 @@ public final class Timeline {
     fragment.placements().forEach(each -> nodeShares.merge(each.node(), each.share(), Double::sum));
     Map<String, Double> startSeconds = new HashMap<>();
     double workSeconds = 0;
+    List<ValueType> inputTypes = new ArrayList<>();
     double inputByteCount = 0;
     for (String node : nodeShares.keySet()) {
       startSeconds.put(
@@ -129,6 +133,7 @@ public final class Timeline {
     for (FragmentInput fragmentInput : fragment.fragmentInputs()) {
       double byteCount = fragmentInput.countBytes();
       inputByteCount += byteCount;
+      fragmentInput.columns().forEach(column -> inputTypes.add(column.type()));
       for (Fragment producer : fragmentInput.producer().getFragments()) {
         double ownByteCount =
             byteCount
@@ -170,7 +175,11 @@ public final class Timeline {
                 MERGED_WORK_FRACTION * work.cpuSeconds(),
                 work.pageReads());
       }
-      double seconds = costModel.predictStageSeconds(placement.site(), work, inputByteCount);
+      double seconds =
+          costModel.predictStageSeconds(
+              placement.site(),
+              work,
+              costModel.estimateSentByteCount(placement.site(), inputTypes, inputByteCount));
       double latencySeconds = costModel.predictStageSeconds(placement.site(), new Work(0, 0, 0), 0);
       workSeconds += seconds - latencySeconds;
       if (hasUndividedScan) {

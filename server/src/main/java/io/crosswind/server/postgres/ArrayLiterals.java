@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes values as one-dimensional array literals, to be bound as text parameters. The element
@@ -32,7 +33,7 @@ public final class ArrayLiterals {
     return literals;
   }
 
-  public static String encodeStrings(Collection<String> values) {
+  public static String encodeStrings(Collection<? extends @Nullable String> values) {
     List<Batch> batches = new ArrayList<>();
     BatchBuilder builder = new BatchBuilder(1, batches::add);
     for (String value : values) {
@@ -43,11 +44,10 @@ public final class ArrayLiterals {
     return new String(encodeColumn(batches, 0), UTF_8);
   }
 
-  /** Returns the elements of the one-dimensional array that PostgreSQL has printed in a row. */
-  static TextColumn decodeElements(TextColumn arrays, int row, int elementCount) {
-    byte[] bytes = arrays.getBytes();
+  /** Returns the first elements of the array that PostgreSQL has printed at {@code offset}. */
+  static TextColumn decodeElements(byte[] bytes, int offset, int elementCount) {
     var elements = new TextColumnBuilder(elementCount);
-    int position = arrays.getOffset(row);
+    int position = offset;
     for (int index = 0; index < elementCount; index++) {
       int start = ++position;
       if (bytes[position] == '"') {

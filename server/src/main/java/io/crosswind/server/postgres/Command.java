@@ -19,6 +19,8 @@ public final class Command {
   boolean isDescribeOnly;
   boolean isCached;
   String portalName = "";
+  String preparedName = "";
+  @Nullable String executionSql;
   @Nullable Command commandBeforeExecution;
   @Nullable Consumer<Batch> output;
   @Nullable Consumer<CommandResult> resultListener;
@@ -92,6 +94,16 @@ public final class Command {
   public Command withCommandBeforeExecution(Command command) {
     commandBeforeExecution = command;
     return withPortal("planned");
+  }
+
+  /**
+   * Prepares this statement as {@code name}, in place of any earlier one, and runs {@code
+   * newExecutionSql} instead, which executes it. The command must not be cached.
+   */
+  Command withExecution(String name, String newExecutionSql) {
+    preparedName = name;
+    executionSql = newExecutionSql;
+    return this;
   }
 
   /** Streams the rows to {@code batchConsumer} instead of collecting them in the result. */

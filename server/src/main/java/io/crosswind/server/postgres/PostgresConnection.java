@@ -350,7 +350,14 @@ public final class PostgresConnection implements AutoCloseable {
       }
       writer.startMessage('C').writeByte('S').writeString(name).finishMessage();
     }
-    writer.startMessage('P').writeString(name).writeString(command.sql);
+    String sql = command.sql;
+    if (command.executionSql != null) {
+      writer.startMessage('C').writeByte('S').writeString(command.preparedName).finishMessage();
+      writer.startMessage('P').writeString(command.preparedName).writeString(sql);
+      writer.writeShort(0).finishMessage();
+      sql = command.executionSql;
+    }
+    writer.startMessage('P').writeString(name).writeString(sql);
     writer.writeShort(command.parameterTypeOids.size());
     command.parameterTypeOids.forEach(writer::writeInt);
     writer.finishMessage();

@@ -2,6 +2,7 @@ package io.crosswind.server.source;
 
 import com.google.common.hash.Hashing;
 import io.crosswind.planner.cost.DiskState;
+import io.crosswind.planner.cost.ResultFormat;
 import io.crosswind.planner.cost.StatementParts;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.PageReads;
@@ -42,15 +43,18 @@ final class StatementSplitter {
     if (statement.splittableInput() < 0) {
       return List.of(statement);
     }
-    List<Batch> keys = statement.inputs().get(statement.splittableInput()).batches();
-    double byteCount =
-        Math.max(
+    SourceStatement.Input keyInput = statement.inputs().get(statement.splittableInput());
+    List<Batch> keys = keyInput.batches();
+    double keyByteCount =
+        ResultFormat.computeInputByteCount(
+            keyInput.types(),
             (double) keys.stream().mapToLong(Batch::getByteCount).sum(),
-            statement.expectedByteCount());
+            roundTripSeconds);
     int partCount =
         Math.min(
             Math.max(
-                StatementParts.countParts(byteCount, roundTripSeconds),
+                StatementParts.countParts(
+                    keyByteCount, statement.expectedByteCount(), roundTripSeconds),
                 countReadingParts(statement, disk, keys.stream().mapToLong(Batch::rowCount).sum())),
             freeConnectionCount / 2);
     if (partCount < 2) {
@@ -60,7 +64,7 @@ final class StatementSplitter {
     for (List<Batch> partKeys :
         partitionKeys(keys, partCount).stream().filter(part -> !part.isEmpty()).toList()) {
       List<SourceStatement.Input> inputs = new ArrayList<>(statement.inputs());
-      inputs.set(statement.splittableInput(), new SourceStatement.Input(partKeys, 1));
+      inputs.set(statement.splittableInput(), keyInput.withBatches(partKeys));
       parts.add(statement.createPart(inputs, partCount));
     }
     return parts.isEmpty() ? List.of(statement) : parts;
@@ -89,7 +93,10 @@ final class StatementSplitter {
     int partCount =
         Math.min(
             StatementParts.countRowParts(
-                statement.expectedByteCount(), statement.expectedCpuSeconds(), roundTripSeconds),
+                statement.estimateSentByteCount(roundTripSeconds),
+                statement.expectedByteCount(),
+                statement.expectedCpuSeconds(),
+                roundTripSeconds),
             freeConnectionCount / 2);
     if (partCount < 2
         || statement.columnTypes().isEmpty()

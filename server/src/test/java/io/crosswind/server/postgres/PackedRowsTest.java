@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +36,10 @@ class PackedRowsTest {
           Map.entry(
               "uuid",
               "{00000000-0000-0000-0000-000000000000,a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11}"),
+          Map.entry("inet", "{10.0.0.1,::1/64}"),
+          Map.entry("jsonb", "{null,\"[1, 2]\"}"),
+          Map.entry("bytea", "{\"\",abc}"),
+          Map.entry("box", "{(1,1),(0,0);(2,2),(1,1)}"),
           Map.entry("character(3)", "{a,\"\"}"),
           Map.entry("character varying", "{\"null\",\" x\"}"),
           Map.entry(
@@ -78,7 +81,8 @@ class PackedRowsTest {
     try (PostgresConnection connection = server.openConnection("postgres")) {
       // The aggregation spills, and would sort if it could.
       connection.executeScript(
-          "SET work_mem = 64; SET enable_hashagg = off; SET timezone = '%s'".formatted(timeZone));
+          "SET jit = off; SET work_mem = 64; SET enable_hashagg = off; SET timezone = '%s'"
+              .formatted(timeZone));
       connection.executePipeline(
           List.of(
               Command.of(sql).withOutput(expected::add),
@@ -93,18 +97,71 @@ class PackedRowsTest {
         .isEqualTo(TestBatches.listRows(expected));
   }
 
-  @Test
-  void sendsAdjacentKeysInAFifthOfTheBytes() {
+  /** The first values of a batch suggest a code that later ones do not fit. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          UTF8      ~ text      ~ CASE WHEN n % 500 < 150 THEN 'a' || n % 3 WHEN n % 7 > 0 THEN 'é' || n END
+          UTF8      ~ text      ~ CASE WHEN n % 9 > 0 THEN 'é-' || lpad(n::text, 4 + n % 17, '0') END
+          UTF8      ~ text      ~ (ARRAY[(1000 + n)::text, (n % 120)::text, '', 'x' || n, n || ' '])[1 + n / 200 % 5]
+          UTF8      ~ text      ~ CASE WHEN n > 1 THEN md5(n::text) END
+          UTF8      ~ text      ~ 'NULL' || repeat('9', n % 40)
+          LATIN1    ~ text      ~ 'ü"' || 10000 + n
+          SQL_ASCII ~ text      ~ 'ü"' || 10000 + n
+          UTF8      ~ integer[] ~ CASE WHEN n % 3 > 0 THEN ARRAY[[n], [NULL::int]] END
+          UTF8      ~ record    ~ CASE WHEN n % 3 > 0 THEN ROW(NULL, NULL) END
+          """)
+  void returnsTheSameText(String encoding, String type, String expression) {
+    String database = "text_" + Integer.toHexString((encoding + expression).hashCode());
+    try (PostgresConnection connection = server.openConnection("postgres")) {
+      connection.executeScript(
+          "CREATE DATABASE %s TEMPLATE template0 ENCODING '%s' LOCALE 'C'"
+              .formatted(database, encoding));
+    }
+    String sql = "SELECT %s FROM generate_series(1, 20000) n".formatted(expression);
+    PackedRows format =
+        PackedRows.findFormat(List.of(ValueType.of(type)), SessionSettings.createDefault("UTC"))
+            .orElseThrow();
+    try (PostgresConnection connection = server.openConnection(database)) {
+      for (PackedRows each : List.of(format, format.withPlainText())) {
+        List<Batch> unpacked = new ArrayList<>();
+        connection.executePipeline(List.of(each.createCommand("", sql, unpacked::add)));
+
+        assertThat(TestBatches.listRows(unpacked))
+            .isEqualTo(TestBatches.listRows(connection.execute(sql).batches()));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          bigint  ~ 9e10::int8 + 5 * n                                  ~ 1.6
+          text    ~ 'WO-' || 9e10::int8 + 5 * n                         ~ 1.6
+          text    ~ (ARRAY['delivered', 'in transit', NULL])[1 + n % 3] ~ 1.2
+          numeric ~ round(n / 100.0, 2)                                 ~ 3.6
+          date    ~ date '2026-01-01' + n                               ~ 4.1
+          """)
+  void sendsFewBytesForEachValue(String type, String expression, double maxByteCount) {
     try (PostgresConnection connection = server.openConnection("postgres")) {
       connection.executePipeline(
           List.of(
               PackedRows.findFormat(
-                      List.of(ValueType.of("bigint")), SessionSettings.createDefault("UTC"))
+                      List.of(ValueType.of(type)), SessionSettings.createDefault("UTC"))
                   .orElseThrow()
-                  .createCommand("", "SELECT 9e10::int8 + 5 * generate_series(1, 50000)", _ -> {})),
+                  .createCommand(
+                      "",
+                      "SELECT %s FROM generate_series(1, 50000) n".formatted(expression),
+                      _ -> {})),
           new CancellationToken());
 
-      assertThat(connection.getReceivedByteCount()).isLessThan(50_000 * 19 / 5);
+      assertThat(connection.getReceivedByteCount() / 50_000.0).isLessThan(maxByteCount);
     }
   }
 }

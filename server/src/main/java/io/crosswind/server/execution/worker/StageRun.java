@@ -4,11 +4,13 @@ import io.crosswind.planner.dialect.PostgresDialect;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -261,8 +263,12 @@ final class StageRun {
     List<SourceStatement.Input> parameters = new ArrayList<>();
     for (int index = 0; index < inputs.size(); index++) {
       List<Batch> batches = StageInputs.collectParameter(inputs.get(index), cancellation);
-
-      parameters.add(new SourceStatement.Input(batches, stage.inputs().get(index).types().size()));
+      Input input = stage.inputs().get(index);
+      parameters.add(
+          new SourceStatement.Input(
+              batches,
+              input.types().stream().map(VectorType::of).toList(),
+              input.projection().isKeySet()));
     }
     SourceStatement statement =
         new SourceStatement(

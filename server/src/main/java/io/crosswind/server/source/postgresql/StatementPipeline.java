@@ -11,6 +11,7 @@ import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableTraits;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.postgres.ArrayArguments;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.PackedRows;
@@ -20,7 +21,6 @@ import io.crosswind.server.source.SourceErrors;
 import io.crosswind.server.source.SourceStatement;
 import io.crosswind.server.source.postgresql.SnapshotExporter.Confirmation;
 import io.crosswind.server.source.postgresql.SnapshotExporter.Export;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -58,7 +58,7 @@ final class StatementPipeline implements AutoCloseable {
 
   private final PostgresSession session;
   private final SourceStatement statement;
-  private final List<byte[]> parameters;
+  private final ArrayArguments arguments;
   private final @Nullable Export export;
   private final CancellationToken cancellation;
   private final Consumer<SnapshotReport> reportListener;
@@ -71,11 +71,11 @@ final class StatementPipeline implements AutoCloseable {
   private double settingsClockSeconds;
   private double parseSeconds;
 
-  /** {@code parameters} holds the encoded inputs of {@code statement}. */
+  /** {@code arguments} holds the encoded inputs and range of {@code statement}. */
   StatementPipeline(
       PostgresSession session,
       SourceStatement statement,
-      List<byte[]> parameters,
+      ArrayArguments arguments,
       @Nullable Export export,
       CancellationToken cancellation,
       Consumer<SnapshotReport> reportListener,
@@ -83,7 +83,7 @@ final class StatementPipeline implements AutoCloseable {
     this.session = session;
     tableCheck = session.createTableCheck(statement.tables());
     this.statement = statement;
-    this.parameters = parameters;
+    this.arguments = arguments;
     this.export = export;
     this.cancellation = cancellation;
     this.reportListener = reportListener;
@@ -232,6 +232,7 @@ final class StatementPipeline implements AutoCloseable {
   private List<Command> createStatementCommands(Consumer<Batch> batchConsumer) {
     List<Command> commands = new ArrayList<>(tableCheck.createCommandsBefore());
     statement.proofs().forEach(proof -> commands.add(tableCheck.createProofCommand(proof)));
+    commands.addAll(arguments.createDecoders());
     Map<String, String> settings = new HashMap<>(statement.settings().toStageParameters());
     if (statement.tables().stream().anyMatch(table -> table.traits().isView())) {
       // A function could catch the error of lock_timeout, so the StatementMonitor ends the wait.
@@ -248,11 +249,10 @@ final class StatementPipeline implements AutoCloseable {
             .withCaching()
             .withResultListener(
                 result -> settingsClockSeconds = result.getFirstRow().getDouble(2)));
-    Command select = createSelect(batchConsumer).withPortal(PORTAL_NAME);
-    parameters.forEach(select::withParameter);
-    statement
-        .range()
-        .forEach(address -> select.withParameter(address.getBytes(StandardCharsets.UTF_8)));
+    Command select =
+        arguments
+            .bindValues(createSelect(batchConsumer), statement.formatComment())
+            .withPortal(PORTAL_NAME);
     commands.addAll(RoleSettings.wrapSelect(statement, select));
     commands.add(
         Command.of(DURATION_SQL)
@@ -277,6 +277,10 @@ final class StatementPipeline implements AutoCloseable {
     Optional<PackedRows> format =
         isPacked
             ? PackedRows.findFormat(statement.columnTypes(), statement.settings())
+                .map(each ->
+                    ResultFormat.isTextCoded(statement.expectedByteCount(), statement.isChunk())
+                        ? each
+                        : each.withPlainText())
             : Optional.empty();
     return format.isPresent()
         ? format.get().createCommand(comment, statement.sql(), batchConsumer)
