@@ -15,6 +15,9 @@ public final class StatementParts {
   /** The text whose packed form fills the initial window. */
   private static final double ROW_PART_BYTE_COUNT = 35_000;
 
+  /** The least text for which a scan takes another connection, and another core of its server. */
+  private static final double PAGE_PART_BYTE_COUNT = 200_000;
+
   /** The rate of a path on which parts are needed. */
   private static final double CONGESTED_BYTES_PER_SECOND = 5e5;
 
@@ -45,12 +48,26 @@ public final class StatementParts {
         : (int) Math.clamp(Math.min(windowCount, bestCount), 1, MAX_PART_COUNT);
   }
 
+  /** Returns the parts of a scan that each read a share of its pages, and get all its inputs. */
+  public static int countPageParts(
+      double inputByteCount, double byteCount, double roundTripSeconds) {
+    return Math.min(
+        countRowParts(inputByteCount, byteCount, 0, roundTripSeconds),
+        (int) Math.max(1, byteCount / PAGE_PART_BYTE_COUNT));
+  }
+
   /** Returns the parts of {@code stage} if enough connections are free. */
   public static int countParts(Stage stage, double inputByteCount, double roundTripSeconds) {
     if (stage.operation() instanceof Operation.SourceSql sql
         && sql.splittableInput() == Operation.SourceSql.SPLITTABLE_ROWS) {
       WorkEstimate.Work work = stage.work().expected();
       return countRowParts(inputByteCount, work.byteCount(), work.cpuSeconds(), roundTripSeconds);
+    }
+    if (stage.operation() instanceof Operation.SourceSql sql && sql.chunking() != null) {
+      return Math.clamp(
+          sql.chunking().maxChunkCount(),
+          1,
+          countPageParts(inputByteCount, stage.work().expected().byteCount(), roundTripSeconds));
     }
     return stage.operation() instanceof Operation.SourceSql sql && sql.splittableInput() >= 0
         ? countParts(inputByteCount, stage.work().expected().byteCount(), roundTripSeconds)

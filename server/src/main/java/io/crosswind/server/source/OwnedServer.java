@@ -216,6 +216,11 @@ final class OwnedServer implements AutoCloseable {
     return findSession().filter(opened -> !opened.canShareSnapshots()).isPresent();
   }
 
+  /** See {@link SlotScheduler#reserveParts}. */
+  int reserveParts(int maxPartCount) {
+    return maxPartCount < 2 || hasSerialSnapshots() ? 1 : scheduler.reserveParts(maxPartCount);
+  }
+
   /** Waits for a slot for work that belongs to no query. */
   <T> T runInSlot(
       double idleSeconds, Function<ServerSession, T> action, CancellationToken cancellation) {

@@ -38,7 +38,7 @@ record SlotGrant(
       ServerSession.Snapshot snapshot = snapshotFinder.apply(server.awaitSession(cancellation));
       listener.markRunning();
       SourceTiming timing =
-          snapshot.executeStatement(statement, listener, trackedOutput, cancellation);
+          snapshot.executeStatement(statement, trackSamples(listener), trackedOutput, cancellation);
       if (memberCount == 1) {
         slot.markFinished();
       }
@@ -55,6 +55,22 @@ record SlotGrant(
       throw new QueryException(
           SourceErrors.nameSource(server.getConfig(), failure.getError()), failure);
     }
+  }
+
+  /** A snapshot calls only these two methods. */
+  private StatementListener trackSamples(StatementListener listener) {
+    return new StatementListener() {
+      @Override
+      public void markRunning() {
+        listener.markRunning();
+      }
+
+      @Override
+      public void recordSample(boolean isWaitingForPath) {
+        slot.recordSample(isWaitingForPath);
+        listener.recordSample(isWaitingForPath);
+      }
+    };
   }
 
   @Override

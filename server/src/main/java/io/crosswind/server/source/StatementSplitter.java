@@ -12,14 +12,15 @@ import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.TextColumn;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Splits a statement by its keys or its rows, so that the parts cross a long link, or wait for
- * scattered pages, on separate connections. An index scan reads one page at a time, and a device
- * serves several.
+ * Splits a statement by its keys, its rows or its pages, so that the parts cross a long link, or
+ * wait for scattered pages, on separate connections. An index scan reads one page at a time, and a
+ * device serves several.
  *
  * <p>An idle TCP connection restarts from a window of ten segments and doubles it each round trip,
  * and after a loss it halves it. Crosswind cannot choose a source's congestion control, but it can
@@ -34,11 +35,23 @@ final class StatementSplitter {
 
   private StatementSplitter() {}
 
-  /** Returns statements whose rows together are those of {@code statement}. */
+  /**
+   * Returns statements whose rows together are those of {@code statement}.
+   *
+   * @param maxRangeCount see {@link Operation.Chunking#maxChunkCount}
+   * @param partReserver lowers a number of parts to those that get a connection
+   */
   static List<SourceStatement> splitStatement(
-      SourceStatement statement, DiskState disk, double roundTripSeconds, int freeConnectionCount) {
+      SourceStatement statement,
+      int maxRangeCount,
+      DiskState disk,
+      double roundTripSeconds,
+      IntUnaryOperator partReserver) {
+    if (statement.range().equals(ChunkedScan.WHOLE_RANGE)) {
+      return splitPages(statement, maxRangeCount, roundTripSeconds, partReserver);
+    }
     if (statement.splittableInput() == Operation.SourceSql.SPLITTABLE_ROWS) {
-      return splitRows(statement, roundTripSeconds, freeConnectionCount);
+      return splitRows(statement, roundTripSeconds, partReserver);
     }
     if (statement.splittableInput() < 0) {
       return List.of(statement);
@@ -51,12 +64,12 @@ final class StatementSplitter {
             (double) keys.stream().mapToLong(Batch::getByteCount).sum(),
             roundTripSeconds);
     int partCount =
-        Math.min(
+        partReserver.applyAsInt(
             Math.max(
                 StatementParts.countParts(
                     keyByteCount, statement.expectedByteCount(), roundTripSeconds),
-                countReadingParts(statement, disk, keys.stream().mapToLong(Batch::rowCount).sum())),
-            freeConnectionCount / 2);
+                countReadingParts(
+                    statement, disk, keys.stream().mapToLong(Batch::rowCount).sum())));
     if (partCount < 2) {
       return List.of(statement);
     }
@@ -68,6 +81,43 @@ final class StatementSplitter {
       parts.add(statement.createPart(inputs, partCount));
     }
     return parts.isEmpty() ? List.of(statement) : parts;
+  }
+
+  /** Splits a scan that is too short for the server's schedule, but has a large result. */
+  private static List<SourceStatement> splitPages(
+      SourceStatement statement,
+      int maxRangeCount,
+      double roundTripSeconds,
+      IntUnaryOperator partReserver) {
+    long pageCount =
+        statement.pageReads().stream()
+            .filter(reads -> reads.access() == PageReads.Access.CHUNKED_SCAN)
+            .mapToLong(PageReads::tablePageCount)
+            .findFirst()
+            .orElse(0);
+    int partCount =
+        countPageParts(
+            statement, 1, Math.min(maxRangeCount, pageCount), roundTripSeconds, partReserver);
+    return partCount < 2
+        ? List.of(statement)
+        : ChunkedScan.divideRange(0, pageCount, true, partCount).stream()
+            .map(range -> statement.createPart(statement.inputs(), partCount).withRange(range))
+            .toList();
+  }
+
+  /** Returns the parts for {@code scanFraction} of the pages of {@code scan}. */
+  static int countPageParts(
+      SourceStatement scan,
+      double scanFraction,
+      long maxPartCount,
+      double roundTripSeconds,
+      IntUnaryOperator partReserver) {
+    int partCount =
+        StatementParts.countPageParts(
+            scan.estimateSentByteCount(roundTripSeconds),
+            scanFraction * scan.expectedByteCount(),
+            roundTripSeconds);
+    return partReserver.applyAsInt((int) Math.min(partCount, maxPartCount));
   }
 
   /** The keys may be far more than the plan has expected, and each reads at least one page. */
@@ -89,19 +139,20 @@ final class StatementSplitter {
    * they pack best. {@code OFFSET 0} keeps the server from evaluating that column any earlier.
    */
   private static List<SourceStatement> splitRows(
-      SourceStatement statement, double roundTripSeconds, int freeConnectionCount) {
+      SourceStatement statement, double roundTripSeconds, IntUnaryOperator partReserver) {
+    if (statement.columnTypes().isEmpty()
+        || statement.tables().stream()
+            .anyMatch(table -> table.traits().isView() || table.traits().readsForeignTable())) {
+      return List.of(statement);
+    }
     int partCount =
-        Math.min(
+        partReserver.applyAsInt(
             StatementParts.countRowParts(
                 statement.estimateSentByteCount(roundTripSeconds),
                 statement.expectedByteCount(),
                 statement.expectedCpuSeconds(),
-                roundTripSeconds),
-            freeConnectionCount / 2);
-    if (partCount < 2
-        || statement.columnTypes().isEmpty()
-        || statement.tables().stream()
-            .anyMatch(table -> table.traits().isView() || table.traits().readsForeignTable())) {
+                roundTripSeconds));
+    if (partCount < 2) {
       return List.of(statement);
     }
     String names =

@@ -172,6 +172,50 @@ class SlotSchedulerTest {
         .hasSize(17);
   }
 
+  @Test
+  void statementsThatWaitForThePathHoldUpNoShortOne() {
+    scheduler.setSlotLimit(2);
+    scheduler.updateConnections(17, 0.18);
+    List<Slot> transfers = requestSlots("a", SHORT_SECONDS, 8);
+    clock.addAndGet(Duration.ofSeconds(2).toNanos());
+    Slot waiting = requestSlots("a", SHORT_SECONDS, 1).getFirst();
+    assertThat(isGranted(waiting)).isFalse();
+
+    transfers.forEach(slot -> slot.recordSample(true));
+    scheduler.updateConnections(17, 0.18);
+
+    assertThat(isGranted(waiting)).isTrue();
+    assertThat(requestSlots("a", LONG_SECONDS, 1)).noneMatch(SlotSchedulerTest::isGranted);
+    assertThat(requestSlots("a", SHORT_SECONDS, 20))
+        .filteredOn(SlotSchedulerTest::isGranted)
+        .hasSize(7);
+  }
+
+  @Test
+  void lookupsPassTheirUsersChunksUntilTheyTurnOutLong() {
+    scheduler.setSlotLimit(2);
+    scheduler.updateConnections(17, 0.18);
+    Stream.generate(() -> scheduler.requestChunkSlot("a", 0.25))
+        .limit(4)
+        .forEach(slot -> assertThat(isGranted(slot)).isTrue());
+
+    for (int count = 0; count < 2; count++) {
+      assertThat(isGranted(scheduler.requestSlot("a", SHORT_SECONDS, 0.125, clock.get()))).isTrue();
+    }
+    clock.addAndGet(Duration.ofSeconds(2).toNanos());
+    assertThat(isGranted(scheduler.requestSlot("a", SHORT_SECONDS, 0.125, clock.get()))).isFalse();
+  }
+
+  @Test
+  void statementsThatSplitAtOnceLeaveConnectionsFree() {
+    scheduler.updateConnections(16, 0.18);
+
+    assertThat(scheduler.reserveParts(8)).isEqualTo(8);
+    assertThat(scheduler.reserveParts(8)).isEqualTo(4);
+    requestSlots("a", SHORT_SECONDS, 12).forEach(Slot::close);
+    assertThat(scheduler.reserveParts(8)).isEqualTo(8);
+  }
+
   @Property(seed = "1", tries = 200)
   void grantsEveryRequestWithinTheConnectionLimit(
       @ForAll long seed, @ForAll @IntRange(min = 1, max = 20) int connectionLimit) {

@@ -21,8 +21,8 @@ final class CheckedOutput implements AutoCloseable {
   private boolean hasPassedEarlyCheck;
 
   /**
-   * @param earlyCheck runs at the second batch, so that a small result needs no further round trip;
-   *     returns false if only the end of the statement can tell
+   * @param earlyCheck runs at each batch from the second on, so that a small result needs no
+   *     further round trip, until it returns that the check has passed
    */
   CheckedOutput(Consumer<Batch> output, BooleanSupplier earlyCheck, Supplier<Spool> spoolSupplier) {
     this.output = output;
@@ -30,27 +30,28 @@ final class CheckedOutput implements AutoCloseable {
     this.spoolSupplier = spoolSupplier;
   }
 
-  void addBatch(Batch batch) {
+  void addBatch(Batch batch, CancellationToken cancellation) {
     if (lastBatch != null) {
-      if (!hasPassedEarlyCheck && uncheckedBatches == null) {
-        hasPassedEarlyCheck = earlyCheck.getAsBoolean();
-        uncheckedBatches = hasPassedEarlyCheck ? null : spoolSupplier.get();
-      }
-      if (uncheckedBatches == null) {
-        output.accept(lastBatch);
+      hasPassedEarlyCheck = hasPassedEarlyCheck || earlyCheck.getAsBoolean();
+      if (hasPassedEarlyCheck) {
+        releaseBatches(cancellation);
       } else {
+        if (uncheckedBatches == null) {
+          uncheckedBatches = spoolSupplier.get();
+        }
         uncheckedBatches.append(lastBatch);
       }
     }
     lastBatch = batch;
   }
 
-  /** Delivers the remaining batches. The final check must have passed. */
+  /** Delivers the remaining batches. A check must have passed. */
   void releaseBatches(CancellationToken cancellation) {
-    cancellation.throwIfCancelled();
     if (uncheckedBatches != null) {
       uncheckedBatches.finish();
       uncheckedBatches.openReader(cancellation).forEachBatch(output);
+      uncheckedBatches.close();
+      uncheckedBatches = null;
     }
     if (lastBatch != null) {
       output.accept(lastBatch);

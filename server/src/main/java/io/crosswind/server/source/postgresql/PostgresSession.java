@@ -440,10 +440,15 @@ final class PostgresSession implements ServerSession {
 
   /** Runs {@code commands} as a worker's role, each in a new snapshot, in one round trip. */
   void executeOnControl(List<Command> commands, CancellationToken cancellation) {
+    cancellation.await(submitOnControl(commands));
+  }
+
+  /** Like {@link #executeOnControl}, without waiting for the results. */
+  CompletableFuture<CommandResult> submitOnControl(List<Command> commands) {
     List<Command> pipeline = new ArrayList<>(commands);
     pipeline.addFirst(Command.of("RESET ROLE"));
     pipeline.add(Command.of(Connector.LOGIN_ROLE_SQL));
-    cancellation.await(monitorControl.submitCommands(pipeline));
+    return monitorControl.submitCommands(pipeline);
   }
 
   private CommandResult executeFallibleCommand(Command command) {

@@ -14,6 +14,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.ArrayArguments;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PackedRows;
 import io.crosswind.server.postgres.RowReader;
 import io.crosswind.server.query.SnapshotReport;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,12 @@ final class StatementPipeline implements AutoCloseable {
   private final CheckedOutput output;
   private final TableCheck tableCheck;
   private @Nullable SnapshotReport report;
+
+  /** Filled by the control connection's thread before {@code earlyResult} completes. */
+  private final List<Runnable> earlyComparisons = new ArrayList<>();
+
+  private @Nullable CompletableFuture<CommandResult> earlyResult;
+  private boolean isPacked;
   private boolean hasOutputFailed;
   private boolean hasSnapshot;
   private double serverSeconds;
@@ -146,6 +154,7 @@ final class StatementPipeline implements AutoCloseable {
 
   /** Delivers the batches that were held back. */
   void flushOutput() {
+    cancellation.throwIfCancelled();
     output.releaseBatches(cancellation);
   }
 
@@ -270,19 +279,20 @@ final class StatementPipeline implements AutoCloseable {
    */
   private Command createSelect(Consumer<Batch> batchConsumer) {
     String comment = statement.formatComment();
-    boolean isPacked =
+    boolean shouldPack =
         ResultFormat.isPacked(
                 statement.expectedByteCount(), statement.isChunk(), session.getRoundTripSeconds())
             && statement.tables().stream().noneMatch(table -> table.traits().isView());
     Optional<PackedRows> format =
-        isPacked
+        shouldPack
             ? PackedRows.findFormat(statement.columnTypes(), statement.settings())
                 .map(each ->
                     ResultFormat.isTextCoded(statement.expectedByteCount(), statement.isChunk())
                         ? each
                         : each.withPlainText())
             : Optional.empty();
-    return format.isPresent()
+    isPacked = format.isPresent();
+    return isPacked
         ? format.get().createCommand(comment, statement.sql(), batchConsumer)
         : Command.of(comment + statement.sql())
             .withBinaryColumns(
@@ -338,7 +348,7 @@ final class StatementPipeline implements AutoCloseable {
   private void acceptBatch(Batch batch) {
     tableCheck.throwIfFailed();
     if (!cancellation.isCancelled()) {
-      output.addBatch(batch);
+      output.addBatch(batch, cancellation);
     }
   }
 
@@ -358,7 +368,16 @@ final class StatementPipeline implements AutoCloseable {
     if (!tableCheck.hasKnownInputs()) {
       return false;
     }
-    session.executeOnControl(tableCheck.createComparisonCommands(), cancellation);
+    if (earlyResult == null) {
+      earlyResult =
+          session.submitOnControl(tableCheck.createComparisonCommands(earlyComparisons::add));
+    }
+    // The server has computed all of a packed result, so the final check may well arrive first.
+    if (isPacked && !earlyResult.isDone()) {
+      return false;
+    }
+    cancellation.await(earlyResult);
+    earlyComparisons.forEach(Runnable::run);
     tableCheck.throwIfFailed();
     return true;
   }

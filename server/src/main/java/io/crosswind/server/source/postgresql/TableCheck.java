@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,11 +142,16 @@ final class TableCheck {
 
   /** Returns the commands that compare the named tables in a new snapshot. */
   List<Command> createComparisonCommands() {
+    return createComparisonCommands(Runnable::run);
+  }
+
+  /** Like {@link #createComparisonCommands()}, but {@code executor} runs each comparison. */
+  List<Command> createComparisonCommands(Executor executor) {
     return tables.stream()
         .map(table ->
             TableState.createCommand(table.name(), table.traits())
-                .withResultListener(
-                    result -> checkUnchanged(table, TableState.parseResult(result))))
+                .withResultListener(result ->
+                    executor.execute(() -> checkUnchanged(table, TableState.parseResult(result)))))
         .toList();
   }
 
