@@ -34,7 +34,9 @@ public record QueryError(
     /** A partition has a row outside its declared values. */
     PARTITION_GUARD,
     /** The result exceeds {@code limits.max_result_mb}, as it would under every plan. */
-    RESULT_LIMIT
+    RESULT_LIMIT,
+    /** A source lacks a partition's table, as the catalog already says. */
+    MISSING_PARTITION
   }
 
   /** What the coordinator can do about an error. */

@@ -16,9 +16,13 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** What one catalog was merged from. */
+/** What one catalog was merged from. {@code config} includes the {@link GroupTables}. */
 record CatalogInputs(
     ClusterConfig config, Map<String, SourceState> states, @Nullable DatabaseLocale decidedLocale) {
+
+  CatalogInputs {
+    config = GroupTables.expandConfig(config, states).config();
+  }
 
   static TableName qualifyName(TableConfig table) {
     return new TableName("public", table.name());
@@ -48,6 +52,13 @@ record CatalogInputs(
     List<TableConfig> editedTables = new ArrayList<>();
     for (PinnedTable pinned : pinnedTables) {
       if (!config.tables().contains(pinned.table())) {
+        QueryError omission =
+            GroupTables.expandConfig(config, states)
+                .omittedTables()
+                .get(qualifyName(pinned.table()));
+        if (omission != null) {
+          throw new QueryException(omission);
+        }
         if (hasLostSource(pinned)) {
           throw createFailure(pinned.table(), "one of its sources was removed or has another url");
         }

@@ -43,9 +43,11 @@ final class CatalogMerger {
    *     that have been added since affect it only from their first import.
    */
   static Catalog mergeCatalog(
-      ClusterConfig config,
+      ClusterConfig fileConfig,
       Map<String, SourceState> sourceStates,
       @Nullable DatabaseLocale decidedLocale) {
+    GroupTables groupTables = GroupTables.expandConfig(fileConfig, sourceStates);
+    ClusterConfig config = groupTables.config();
     Map<String, SourceState> states = new HashMap<>();
     sourceStates.forEach((source, state) ->
         states.put(source, state.applySamples().markMappedTables(config, source)));
@@ -72,7 +74,7 @@ final class CatalogMerger {
     Map<TableName, LogicalTable> tables = new LinkedHashMap<>();
     storedTables.forEach(
         (name, stored) -> tables.put(name, createSourceTable(name, stored, types)));
-    Map<TableName, QueryError> unavailableTables = new LinkedHashMap<>();
+    Map<TableName, QueryError> unavailableTables = new LinkedHashMap<>(groupTables.omittedTables());
     Map<TableName, List<String>> pendingSourcesByTable = new LinkedHashMap<>();
     for (TableConfig table : config.tables()) {
       var name = new TableName(PUBLIC_SCHEMA, table.name());

@@ -127,7 +127,7 @@ public final class CatalogService implements AutoCloseable {
     decidedLocale = store.loadDecidedLocale().orElse(null);
     catalogInputs = new CatalogInputs(config, Map.copyOf(states), decidedLocale);
     catalog = catalogInputs.mergeCatalog();
-    configHistory.recordConfig(catalog, config);
+    configHistory.recordConfig(catalog, catalogInputs.config());
     mergedSources = listKnownSources(states);
     exchange.registerHandler(Announcement.class, this::receiveAnnouncement);
     exchange.registerCallHandler(StateRequest.class, (_, request) -> serveState(request));

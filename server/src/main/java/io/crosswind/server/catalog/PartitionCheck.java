@@ -2,7 +2,9 @@ package io.crosswind.server.catalog;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.schema.ValueType;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param dependencyHash the check also holds for each definition of the table with this hash; 0 if
  *     it is unknown
  * @param checkedEpochMs when the source gave this answer; 0 if an earlier release stored it
+ * @param derivedValues the values that a constraint proves, if the declaration lists none
  */
 public record PartitionCheck(
     PartitionDeclaration declaration,
@@ -21,4 +24,10 @@ public record PartitionCheck(
     boolean isProven,
     @Nullable QueryError error,
     long dependencyHash,
-    long checkedEpochMs) {}
+    long checkedEpochMs,
+    List<String> derivedValues) {
+  /** A check that an earlier release stored has no {@code derivedValues}. */
+  public PartitionCheck {
+    derivedValues = Objects.requireNonNullElse(derivedValues, List.of());
+  }
+}

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * tell whether it fits.
  *
  * @param expressions by logical column, the SQL of each that is neither a stored column nor NULL
- * @param valueExpression the SQL of the partition column; null if no values are declared
+ * @param valueExpression the SQL of the partition column; null if it has no values
+ * @param values empty if they are to be derived from a constraint
  */
 public record PartitionDeclaration(
     TableName table,
@@ -49,12 +50,12 @@ public record PartitionDeclaration(
         });
     String column = config.partitionColumn();
     String valueExpression = null;
-    if (column != null && !partition.values().isEmpty()) {
+    if (column != null && (!partition.values().isEmpty() || config.derivesValues(partition))) {
       String sql = partition.columns().getOrDefault(column, SqlText.quoteIdentifier(column));
       valueExpression =
           findStoredColumn(stored, sql)
               .map(found -> SqlText.quoteIdentifier(found.name()))
-              .orElse("(" + sql + ")");
+              .orElse(partition.values().isEmpty() ? null : "(" + sql + ")");
     }
     return new PartitionDeclaration(
         stored.name(), stored.definitionHash(), expressions, valueExpression, partition.values());
@@ -75,7 +76,7 @@ public record PartitionDeclaration(
                   declarations.put(
                       create(
                           table,
-                          bindings.knownColumns().clearLostMappings(table, partition, stored),
+                          bindings.knownColumns().resolveMappings(table, partition, stored),
                           stored),
                       stored));
         }
@@ -139,7 +140,28 @@ public record PartitionDeclaration(
                 check.isProven(),
                 null,
                 check.dependencyHash(),
-                System.currentTimeMillis()));
+                System.currentTimeMillis(),
+                check.derivedValues()));
+  }
+
+  /**
+   * Returns the constants of the first CHECK constraint that proves them to be the only values of
+   * {@code column}, or none. Reads no row.
+   */
+  static List<String> deriveValues(TableInspector inspector, String column, String timeZone) {
+    for (List<String> constants : inspector.listConstraintConstants(column)) {
+      try {
+        if (inspector.hasProvenValues(SqlText.quoteIdentifier(column), constants, timeZone)) {
+          return constants;
+        }
+      } catch (QueryException failure) {
+        // Constants such as a pattern or a length need not be values of the column's type.
+        if (!DECLARATION_ERROR_STATES.matcher(failure.getError().sqlState()).matches()) {
+          throw failure;
+        }
+      }
+    }
+    return List.of();
   }
 
   /** Reads no row. Returns empty if the table no longer has {@link #definitionHash}. */
@@ -153,8 +175,15 @@ public record PartitionDeclaration(
         types.put(column.getKey(), inspector.describeExpression(column.getValue()));
       }
       subject = "the declared values %s of %s".formatted(values, valueExpression);
+      List<String> derivedValues =
+          valueExpression != null && values.isEmpty()
+              ? deriveValues(inspector, listIdentifiers().getLast(), timeZone)
+              : List.of();
       boolean isProven =
-          valueExpression != null && inspector.hasProvenValues(valueExpression, values, timeZone);
+          values.isEmpty()
+              ? !derivedValues.isEmpty()
+              : valueExpression != null
+                  && inspector.hasProvenValues(valueExpression, values, timeZone);
       check =
           new PartitionCheck(
               this,
@@ -162,7 +191,8 @@ public record PartitionDeclaration(
               isProven,
               null,
               inspector.readDependencyHash(listIdentifiers()),
-              System.currentTimeMillis());
+              System.currentTimeMillis(),
+              derivedValues);
     } catch (QueryException failure) {
       String state = failure.getError().sqlState();
       if (!DECLARATION_ERROR_STATES.matcher(state).matches()) {
@@ -173,7 +203,13 @@ public record PartitionDeclaration(
               .formatted(subject, table.name(), failure.getMessage());
       check =
           new PartitionCheck(
-              this, Map.of(), false, QueryError.of(state, message), 0, System.currentTimeMillis());
+              this,
+              Map.of(),
+              false,
+              QueryError.of(state, message),
+              0,
+              System.currentTimeMillis(),
+              List.of());
     }
     return Optional.of(check).filter(_ -> inspector.readDefinitionHash() == definitionHash);
   }

@@ -2,18 +2,22 @@ package io.crosswind.server.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.source.PartitionGuard;
 import io.crosswind.server.source.SourceSchema;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Derives one configured table from its sources' tables. */
 final class PartitionMerger {
@@ -34,7 +39,15 @@ final class PartitionMerger {
   /** By source; a partition whose source has never been imported is absent. */
   private final Map<String, StoredPartition> imported = new LinkedHashMap<>();
 
-  private final Set<String> provenSources = new HashSet<>();
+  /** By source, the partition whose mappings {@link KnownColumns#resolveMappings} has resolved. */
+  private final Map<String, TableConfig.Partition> resolved = new HashMap<>();
+
+  /** By imported source that lacks the table, the error that says so. */
+  private final Map<String, QueryError> missingTableErrors = new LinkedHashMap<>();
+
+  /** By source, the values that a constraint proves. */
+  private final Map<String, List<String>> provenValues = new HashMap<>();
+
   private final Set<String> typedSources = new HashSet<>();
 
   /**
@@ -55,11 +68,28 @@ final class PartitionMerger {
     for (TableConfig.Partition partition : config.partitions()) {
       SourceState state = states.get(partition.source());
       if (state != null && state.schema() != null) {
-        imported.put(partition.source(), resolvePartition(partition, state, state.schema()));
+        Optional<SourceTable> stored =
+            state.bindings().findTableName(partition).flatMap(state.schema()::findTable);
+        if (stored.isPresent()) {
+          imported.put(partition.source(), resolvePartition(partition, state, stored.get()));
+        } else {
+          missingTableErrors.put(
+              partition.source(),
+              createMissingTableError(partition, state.bindings(), state.schema()));
+          typedSources.add(partition.source());
+        }
       }
     }
-    if (undescribedSources.containsAll(imported.keySet())) {
+    boolean hasNoColumns = undescribedSources.containsAll(imported.keySet());
+    if (!missingTableErrors.isEmpty()
+        && (hasNoColumns || (config.isCopied() && config.group() == null))) {
+      throw new QueryException(missingTableErrors.values().iterator().next());
+    }
+    if (hasNoColumns) {
       throw new QueryException(getImportError(config.partitions().getFirst().source()));
+    }
+    if (config.group() != null) {
+      imported.putAll(markMissingColumns());
     }
     List<Column> columns = mergeColumns();
     if (config.isCopied()) {
@@ -109,21 +139,19 @@ final class PartitionMerger {
   }
 
   private StoredPartition resolvePartition(
-      TableConfig.Partition configured, SourceState state, SourceSchema schema) {
+      TableConfig.Partition configured, SourceState state, SourceTable stored) {
     String source = configured.source();
-    SourceTable stored = getStoredTable(configured, state.bindings(), schema);
     KnownColumns knownColumns = state.bindings().knownColumns();
-    TableConfig.Partition partition = knownColumns.clearLostMappings(config, configured, stored);
+    TableConfig.Partition partition = knownColumns.resolveMappings(config, configured, stored);
+    resolved.put(source, partition);
     PartitionDeclaration declaration = PartitionDeclaration.create(config, partition, stored);
     Optional<PartitionCheck> check = state.findCheck(declaration);
     String column = config.partitionColumn();
     if (column != null
+        && !config.derivesValues(partition)
         && !partition.columns().containsKey(column)
         && stored.columns().stream().map(Column::name).noneMatch(column::equals)) {
-      throw new QueryException(
-          SqlState.UNDEFINED_COLUMN,
-          "table \"%s\" of source \"%s\" has no partition column \"%s\""
-              .formatted(partition.table(), source, column));
+      throw createPartitionColumnError(partition);
     }
     Optional<QueryError> error = check.map(PartitionCheck::error);
     if (error.isPresent()) {
@@ -138,8 +166,12 @@ final class PartitionMerger {
     }
     String guard = null;
     if (check.isPresent() && check.get().isProven()) {
-      provenSources.add(source);
-    } else if (column != null && declaration.valueExpression() != null) {
+      provenValues.put(
+          source,
+          config.derivesValues(partition) ? check.get().derivedValues() : partition.values());
+    } else if (column != null
+        && declaration.valueExpression() != null
+        && !partition.values().isEmpty()) {
       guard =
           PartitionGuard.formatGuard(
               config.name(), column, declaration.valueExpression(), partition.values());
@@ -153,31 +185,98 @@ final class PartitionMerger {
     }
     return StoredPartition.create(
             stored, partition.columns(), expressionTypes, guard, types.getSourceTypes(source))
+        .omitFields(
+            Sets.difference(
+                KnownColumns.listCandidateNames(partition), partition.columns().keySet()))
         .withLostColumns(config.name(), knownColumns.mapLostColumns(config, configured, stored));
   }
 
-  private static SourceTable getStoredTable(
+  private QueryException createPartitionColumnError(TableConfig.Partition partition) {
+    return new QueryException(
+        SqlState.UNDEFINED_COLUMN,
+        "table \"%s\" of source \"%s\" has no partition column \"%s\""
+            .formatted(partition.table(), partition.source(), config.partitionColumn()));
+  }
+
+  static QueryError createMissingTableError(
       TableConfig.Partition partition, TableBindings bindings, SourceSchema schema) {
-    Optional<TableName> name = bindings.findTableName(partition);
-    return name.flatMap(schema::findTable)
-        .orElseThrow(() -> {
-          List<String> otherSchemas =
-              schema.tables().stream()
-                  .map(SourceTable::name)
-                  .filter(other -> other.name().equals(partition.table()))
-                  .map(TableName::schema)
-                  .toList();
-          return new QueryException(
-              SqlState.UNDEFINED_TABLE,
-              "source \"%s\" has no table \"%s\" that its role may read%s"
-                  .formatted(
-                      partition.source(),
-                      name.map(found -> found.schema() + ".").orElse("") + partition.table(),
-                      otherSchemas.isEmpty()
-                          ? ""
-                          : "; choose one of the schemas %s with the key schema"
-                              .formatted(otherSchemas)));
-        });
+    List<String> otherSchemas =
+        schema.tables().stream()
+            .map(SourceTable::name)
+            .filter(other -> other.name().equals(partition.table()))
+            .map(TableName::schema)
+            .toList();
+    return QueryError.of(
+        SqlState.UNDEFINED_TABLE,
+        "source \"%s\" has no table \"%s\" that its role may read%s"
+            .formatted(
+                partition.source(),
+                bindings.findTableName(partition).map(found -> found.schema() + ".").orElse("")
+                    + partition.table(),
+                otherSchemas.isEmpty()
+                    ? ""
+                    : "; choose one of the schemas %s with the key schema"
+                        .formatted(otherSchemas)));
+  }
+
+  /**
+   * Returns the members that have never had the partition column or an established column, each
+   * with an error for it. Such a member would otherwise remove the column from the whole table.
+   */
+  private Map<String, StoredPartition> markMissingColumns() {
+    Set<String> names = new HashSet<>();
+    imported.values().forEach(partition -> names.addAll(partition.fields().keySet()));
+    String partitionColumn = config.partitionColumn();
+    if (partitionColumn != null
+        && !names.contains(partitionColumn)
+        && undescribedSources.isEmpty()) {
+      throw createPartitionColumnError(
+          requireNonNull(resolved.get(imported.keySet().iterator().next())));
+    }
+    Map<String, StoredPartition> marked = new HashMap<>();
+    imported.forEach((source, partition) -> {
+      Set<String> missingNames =
+          names.stream()
+              .filter(name ->
+                  lacksColumn(source, name)
+                      && (name.equals(partitionColumn) || isEstablished(name, partition)))
+              .collect(Collectors.toSet());
+      if (!missingNames.isEmpty()) {
+        marked.put(
+            source,
+            partition.withLostColumns(config.name(), Maps.asMap(missingNames, name -> name)));
+      }
+    });
+    return marked;
+  }
+
+  /**
+   * Returns whether most members had the column when {@code lacking} was first seen, or have had it
+   * since they were. Otherwise it is private to some, or a migration is still adding it.
+   */
+  private boolean isEstablished(String name, StoredPartition lacking) {
+    long joinMillis = getKnownColumns(lacking).getFirstSeenMillis(lacking.stored().name());
+    long ownerCount =
+        imported.values().stream()
+            .filter(other ->
+                (other.fields().containsKey(name) || other.hasLostColumn(name))
+                    && !getKnownColumns(other)
+                        .isAddedAfter(other.stored().name(), name, joinMillis))
+            .count();
+    return 2 * ownerCount > imported.size();
+  }
+
+  private KnownColumns getKnownColumns(StoredPartition partition) {
+    return requireNonNull(states.get(partition.stored().source())).bindings().knownColumns();
+  }
+
+  /** Returns whether nothing says what the column is at an imported source. */
+  private boolean lacksColumn(String source, String name) {
+    StoredPartition found = requireNonNull(imported.get(source));
+    return !found.fields().containsKey(name)
+        && !found.hasLostColumn(name)
+        && !requireNonNull(resolved.get(source)).columns().containsKey(name)
+        && !config.optionalColumns().contains(name);
   }
 
   /**
@@ -191,15 +290,9 @@ final class PartitionMerger {
     imported.values().stream()
         .sorted(Comparator.comparingLong(this::countLostColumns))
         .forEach(partition -> names.addAll(partition.fields().keySet()));
-    for (TableConfig.Partition partition : config.partitions()) {
-      StoredPartition found = imported.get(partition.source());
-      checkMappedColumns(partition);
-      names.removeIf(name ->
-          found != null
-              && !found.fields().containsKey(name)
-              && !found.hasLostColumn(name)
-              && !partition.columns().containsKey(name)
-              && !config.optionalColumns().contains(name));
+    for (String source : imported.keySet()) {
+      checkMappedColumns(requireNonNull(resolved.get(source)));
+      names.removeIf(name -> lacksColumn(source, name));
     }
     return names.stream().map(this::mergeColumn).toList();
   }
@@ -229,7 +322,9 @@ final class PartitionMerger {
   private Column mergeColumn(String name) {
     ValueType merged = null;
     String mergedSource = "";
-    boolean isNotNull = config.isCopied() || imported.size() == config.partitions().size();
+    boolean isNotNull =
+        config.isCopied()
+            || imported.size() + missingTableErrors.size() == config.partitions().size();
     for (Map.Entry<String, StoredPartition> partition : imported.entrySet()) {
       StoredPartition.Field field = partition.getValue().fields().get(name);
       isNotNull &= field != null && field.isNotNull();
@@ -265,29 +360,71 @@ final class PartitionMerger {
   }
 
   /**
-   * A partition that cannot be read yet gets a placeholder, so that queries that prune it still
-   * run. No source has its schema, so it cannot be read by mistake.
+   * A partition that cannot be read gets a placeholder, so that queries that prune it still run.
+   * Before the import, no source has the placeholder's schema, so it cannot be read by mistake. For
+   * a missing table it has the table's name and the definition hash 0: a query that skips it
+   * confirms that it is still missing, and a query that reads it fails at the source.
    */
   private LogicalTable.Partition createPartition(
       TableConfig.Partition partition, List<Column> columns) {
-    StoredPartition found = imported.get(partition.source());
-    SourceTable sample = imported.values().iterator().next().stored();
+    String source = partition.source();
+    StoredPartition sample = imported.values().iterator().next();
+    if (missingTableErrors.containsKey(source)) {
+      SourceState state = requireNonNull(states.get(source));
+      TableName name =
+          state
+              .bindings()
+              .findTableName(partition)
+              .orElse(new TableName(sample.stored().name().schema(), partition.table()));
+      SourceTable shape = sample.createTable(columns, widening);
+      return new LogicalTable.Partition(
+          new SourceTable(
+              source, name, columns, shape.primaryKey(), List.of(), false, 1, 1, Map.of()),
+          config.derivesValues(partition)
+              ? listLastValues(partition, state, name)
+              : partition.values());
+    }
+    StoredPartition found = imported.get(source);
     return new LogicalTable.Partition(
-        found != null && !undescribedSources.contains(partition.source())
+        found != null && !undescribedSources.contains(source)
             ? found.createTable(columns, widening)
             : new SourceTable(
-                partition.source(),
+                source,
                 new TableName(PLACEHOLDER_SCHEMA, partition.table()),
                 columns,
                 List.of(),
                 List.of(),
                 false,
-                sample.rowCount(),
-                sample.pageCount(),
+                sample.stored().rowCount(),
+                sample.stored().pageCount(),
                 Map.of()),
-        config.trustsValues() || provenSources.contains(partition.source())
-            ? partition.values()
-            : List.of());
+        provenValues.getOrDefault(source, config.trustsValues() ? partition.values() : List.of()));
+  }
+
+  /**
+   * Returns the values that a constraint last proved for the missing table {@code name}, or none.
+   */
+  private List<String> listLastValues(
+      TableConfig.Partition partition, SourceState state, TableName name) {
+    String column = requireNonNull(config.partitionColumn());
+    List<String> storedNames =
+        partition
+            .candidateColumns()
+            .getOrDefault(
+                column,
+                List.of(partition.columns().getOrDefault(column, SqlText.quoteIdentifier(column))))
+            .stream()
+            .flatMap(sql -> KnownColumns.findIdentifier(sql).stream())
+            .map(SqlText::quoteIdentifier)
+            .toList();
+    return state.checks().stream()
+        .filter(check ->
+            check.declaration().table().equals(name)
+                && storedNames.stream()
+                    .anyMatch(sql -> sql.equals(check.declaration().valueExpression())))
+        .flatMap(check -> check.derivedValues().stream())
+        .distinct()
+        .toList();
   }
 
   /** Returns the partitions' common key if no two partitions can hold the same key. */

@@ -18,7 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Finds unlisted partitions, and columns that a source has renamed or dropped. */
+/** Finds unlisted partitions, and the tables and columns that a source lacks. */
 final class PartitionWarnings {
   private final Map<String, SourceState> states;
   private final List<String> warnings = new ArrayList<>();
@@ -65,24 +65,40 @@ final class PartitionWarnings {
     if (tables == null) {
       return;
     }
-    TableBindings bindings = Objects.requireNonNull(states.get(source)).bindings();
+    SourceState state = Objects.requireNonNull(states.get(source));
+    TableBindings bindings = state.bindings();
+    boolean isFound = false;
     for (SourceTable stored : tables.get(partition.table())) {
       if (bindings.findTableName(partition).filter(stored.name()::equals).isEmpty()) {
         continue;
       }
+      isFound = true;
       listedTables.add(Map.entry(source, stored.name()));
-      bindings
-          .knownColumns()
-          .mapLostColumns(table, partition, stored)
-          .forEach((name, storedName) -> {
-            if (columns.stream().map(Column::name).anyMatch(name::equals)) {
+      KnownColumns knownColumns = bindings.knownColumns();
+      Map<String, String> lostColumns = knownColumns.mapLostColumns(table, partition, stored);
+      Set<String> readableNames = new HashSet<>(table.optionalColumns());
+      readableNames.addAll(
+          knownColumns.resolveMappings(table, partition, stored).columns().keySet());
+      stored.columns().forEach(column -> readableNames.add(column.name()));
+      columns.stream()
+          .map(Column::name)
+          .filter(name -> lostColumns.containsKey(name) || !readableNames.contains(name))
+          .forEach(name ->
               warnings.add(
                   "source \"%s\": %s"
                       .formatted(
                           source,
-                          StoredPartition.describeLostColumn(table.name(), name, storedName)));
-            }
-          });
+                          StoredPartition.describeLostColumn(
+                              table.name(), name, lostColumns.getOrDefault(name, name)))));
+    }
+    if (!columns.isEmpty() && !isFound) {
+      warnings.add(
+          "table \"%s\": %s"
+              .formatted(
+                  table.name(),
+                  PartitionMerger.createMissingTableError(
+                          partition, bindings, Objects.requireNonNull(state.schema()))
+                      .message()));
     }
   }
 

@@ -34,6 +34,7 @@ public final class SourceChecker {
   private final ClusterConfig config;
   private final SourceInspections inspections;
   private final CheckReport report;
+  private final Set<String> missingTableErrors = new HashSet<>();
 
   /** {@code violations} are rows outside the declared values. */
   private record Inspection(
@@ -65,7 +66,10 @@ public final class SourceChecker {
     BudgetChecker.reportBudgets(
         config.listServers(), name -> requireNonNull(results.get(name)).capacity(), report);
     Map<String, List<SourceTable>> groups = new LinkedHashMap<>();
-    for (TableConfig table : config.tables()) {
+    GroupTables groupTables = GroupTables.expandConfig(config, states);
+    groupTables.omittedTables().values().forEach(error -> report.addWarning(error.message()));
+    List<TableConfig> tables = groupTables.config().tables();
+    for (TableConfig table : tables) {
       var name = new TableName("public", table.name());
       LogicalTable merged = catalog.tables().get(name);
       if (merged == null) {
@@ -91,9 +95,11 @@ public final class SourceChecker {
                 : Lists.transform(merged.partitions(), LogicalTable.Partition::table));
       }
     }
-    PartitionWarnings.listWarnings(config, states, catalog).forEach(report::addWarning);
+    PartitionWarnings.listWarnings(groupTables.config(), states, catalog).stream()
+        .filter(warning -> !missingTableErrors.contains(warning))
+        .forEach(report::addWarning);
     if (report.isValid()) {
-      reportCopies(groups);
+      reportCopies(tables, groups);
     }
     return catalog;
   }
@@ -137,7 +143,10 @@ public final class SourceChecker {
     for (PartitionCheck check : state.checks()) {
       PartitionDeclaration declaration = check.declaration();
       String expression = declaration.valueExpression();
-      if (expression != null && !check.isProven() && check.error() == null) {
+      if (expression != null
+          && !declaration.values().isEmpty()
+          && !check.isProven()
+          && check.error() == null) {
         requireNonNull(state.schema())
             .findTable(declaration.table())
             .map(reader::inspectTable)
@@ -197,13 +206,26 @@ public final class SourceChecker {
   }
 
   private void reportPartition(
-      TableConfig table, TableConfig.Partition partition, LogicalTable merged, SourceState state) {
+      TableConfig table, TableConfig.Partition configured, LogicalTable merged, SourceState state) {
     SourceSchema schema = state.schema();
     if (schema == null) {
       return;
     }
     SourceTable stored =
-        state.bindings().findTableName(partition).flatMap(schema::findTable).orElseThrow();
+        state.bindings().findTableName(configured).flatMap(schema::findTable).orElse(null);
+    if (stored == null) {
+      String message =
+          "table \"%s\": %s"
+              .formatted(
+                  table.name(),
+                  PartitionMerger.createMissingTableError(configured, state.bindings(), schema)
+                      .message());
+      missingTableErrors.add(message);
+      report.addError(message);
+      return;
+    }
+    TableConfig.Partition partition =
+        state.bindings().knownColumns().resolveMappings(table, configured, stored);
     String subject = "table \"%s\" at source \"%s\": ".formatted(table.name(), partition.source());
     List<String> schemas =
         schema.tables().stream()
@@ -218,6 +240,7 @@ public final class SourceChecker {
                   .formatted(schemas));
     }
     Set<String> usedNames = new HashSet<>(Lists.transform(merged.columns(), Column::name));
+    usedNames.addAll(KnownColumns.listCandidateNames(partition));
     partition
         .columns()
         .values()
@@ -240,8 +263,16 @@ public final class SourceChecker {
     }
     PartitionDeclaration declaration = PartitionDeclaration.create(table, partition, stored);
     String expression = declaration.valueExpression();
-    if (expression != null
-        && !state.findCheck(declaration).map(PartitionCheck::isProven).orElse(false)) {
+    if (expression == null
+        || state.findCheck(declaration).map(PartitionCheck::isProven).orElse(false)) {
+      return;
+    }
+    if (partition.values().isEmpty()) {
+      report.addWarning(
+          subject
+              + "no constraint lists the values of %1$s and excludes NULL, so no query skips it. Add one there: CHECK (%1$s IS NOT NULL AND %1$s IN (...))"
+                  .formatted(expression));
+    } else {
       report.addWarning(
           subject
               + "no constraint proves its values, so %s. %s\n  %s"
@@ -253,10 +284,10 @@ public final class SourceChecker {
     }
   }
 
-  private void reportCopies(Map<String, List<SourceTable>> groups) {
+  private void reportCopies(List<TableConfig> tables, Map<String, List<SourceTable>> groups) {
     Map<String, Integer> contentCounts =
         inspections.countDistinctContents(groups, /* readsAllRows= */ false);
-    for (TableConfig table : config.tables()) {
+    for (TableConfig table : tables) {
       int contentCount = contentCounts.getOrDefault(table.name(), 0);
       if (table.isCopied()
           && contentCount > 1
@@ -267,8 +298,13 @@ public final class SourceChecker {
                 .formatted(table.name()));
       } else if (!table.isCopied() && contentCount == 1) {
         report.addWarning(
-            "table \"%s\": all partitions have the same rows, so each row appears %d times; list them under copies"
-                .formatted(table.name(), table.partitions().size()));
+            "table \"%s\": all partitions have the same rows, so each row appears %d times; %s"
+                .formatted(
+                    table.name(),
+                    table.partitions().size(),
+                    table.group() == null
+                        ? "list them under copies"
+                        : "give it an entry with \"copies: true\""));
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.crosswind.server.catalog;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.SourceConfig;
@@ -13,7 +14,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Finds the sources to refresh, from the names in a query's text or from a changed table. */
 final class SourceMentions {
@@ -32,8 +32,10 @@ final class SourceMentions {
         text.append(' ').append(view.sql().toLowerCase(Locale.ROOT));
       }
     }
-    return Stream.concat(
+    return Streams.concat(
             config.sources().stream().map(SourceConfig::name).filter(isMentioned),
+            // Any name may be that of a new table.
+            config.allTables().stream().flatMap(entry -> entry.members().stream()),
             config.tables().stream()
                 .filter(table -> isMentioned.test(table.name()))
                 .flatMap(table -> table.partitions().stream())
@@ -50,6 +52,14 @@ final class SourceMentions {
       if (tables.contains(new TableName("public", table.name())) && sources.contains(source)) {
         related.addAll(sources);
       }
+    }
+    Set<TableName> listedNames =
+        config.tables().stream().map(CatalogInputs::qualifyName).collect(Collectors.toSet());
+    if (tables.stream()
+        .anyMatch(name -> name.schema().equals("public") && !listedNames.contains(name))) {
+      config.allTables().stream()
+          .filter(entry -> entry.members().contains(source))
+          .forEach(entry -> related.addAll(entry.members()));
     }
     related.remove(source);
     return related;

@@ -357,6 +357,12 @@ final class SourceWatcher implements AutoCloseable {
                               && !declarations.containsKey(check.declaration()))
                       .forEach(updated::add);
                 }));
+    // A dropped partition keeps its values, so that queries of other values need not read it.
+    checks.stream()
+        .filter(check ->
+            !check.derivedValues().isEmpty()
+                && current.findTable(check.declaration().table()).isEmpty())
+        .forEach(updated::add);
     checks = updated.stream().distinct().toList();
   }
 

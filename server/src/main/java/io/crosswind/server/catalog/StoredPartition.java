@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -84,15 +85,21 @@ record StoredPartition(
 
   /** {@code lostColumns} is the result of {@link KnownColumns#mapLostColumns}. */
   StoredPartition withLostColumns(String logicalTable, Map<String, String> lostColumns) {
-    Map<String, String> messages = new HashMap<>();
+    Map<String, String> messages = new HashMap<>(lossMessages);
     lostColumns.forEach((name, storedName) ->
         messages.put(name, describeLostColumn(logicalTable, name, storedName)));
     return new StoredPartition(stored, fields, guard, messages);
   }
 
+  StoredPartition omitFields(Set<String> names) {
+    Map<String, Field> remaining = new LinkedHashMap<>(fields);
+    remaining.keySet().removeAll(names);
+    return new StoredPartition(stored, remaining, guard, lossMessages);
+  }
+
   static String describeLostColumn(String logicalTable, String name, String storedName) {
     return ("column \"%s\" of table \"%s\" is unreadable here, because the stored column \"%s\" was"
-            + " renamed or dropped; in the configuration, map it to its new name or to NULL with the key columns")
+            + " renamed, dropped or never added; in the configuration, map it to its new name or to NULL with the key columns")
         .formatted(name, logicalTable, storedName);
   }
 

@@ -92,15 +92,22 @@ public record TableBindings(Map<String, Binding> bindings, KnownColumns knownCol
   TableBindings recordColumns(ClusterConfig config, String source, SourceSchema schema) {
     Set<TableName> names =
         config.tables().stream()
-            .filter(table -> table.partitions().size() > 1)
+            .filter(table -> table.partitions().size() > 1 || table.group() != null)
             .flatMap(table -> table.partitions().stream())
             .filter(partition -> partition.source().equals(source))
             .flatMap(partition -> findTableName(partition).stream())
             .collect(Collectors.toSet());
+    boolean listsAllTables =
+        config.allTables().stream().anyMatch(entry -> entry.members().contains(source));
     return new TableBindings(
         bindings,
         knownColumns.addTables(
-            schema.tables().stream().filter(table -> names.contains(table.name())).toList()));
+            schema.tables().stream()
+                .filter(table ->
+                    names.contains(table.name())
+                        || (listsAllTables && !schema.childTables().contains(table.name())))
+                .toList(),
+            System.currentTimeMillis()));
   }
 
   /**
@@ -145,6 +152,12 @@ public record TableBindings(Map<String, Binding> bindings, KnownColumns knownCol
     return partition.schema() != null
         ? Optional.of(new TableName(partition.schema(), partition.table()))
         : Optional.ofNullable(bindings.get(partition.table())).map(Binding::table);
+  }
+
+  /** Returns whether {@code table} is what its name stands for without a schema. */
+  boolean isBoundToOwnName(TableName table) {
+    Binding binding = bindings.get(table.name());
+    return binding != null && binding.table().equals(table);
   }
 
   /** Returns the existing tables by alias. */

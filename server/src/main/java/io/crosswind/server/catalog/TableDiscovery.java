@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
-import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.ColumnStatistics;
 import io.crosswind.planner.schema.SourceTable;
@@ -101,7 +100,7 @@ public final class TableDiscovery {
             "\"%s\" has the same rows in each of its sources, and is listed as copies."
                 .formatted(name));
         return new TableConfig(
-            name, null, false, table.optionalColumns(), true, table.partitions());
+            name, null, false, table.optionalColumns(), true, table.partitions(), null);
       }
       if (table.partitions().size() == 1) {
         return table;
@@ -203,7 +202,7 @@ public final class TableDiscovery {
               columns,
               List.of()));
     }
-    return new TableConfig(name, null, false, optionalColumns, false, partitions);
+    return new TableConfig(name, null, false, optionalColumns, false, partitions, null);
   }
 
   private Map<String, List<ValueType>> mapColumnTypes(List<SourceTable> group) {
@@ -330,7 +329,8 @@ public final class TableDiscovery {
                             partition.table(),
                             partition.columns(),
                             declared))
-                .toList());
+                .toList(),
+            null);
       }
       candidates.put(column.name(), values);
     }
@@ -345,20 +345,13 @@ public final class TableDiscovery {
   }
 
   private Map<String, List<String>> listProvenValues(TableInspector inspector) {
-    Map<String, List<String>> values = inspector.listConstraintValues();
-    values
-        .entrySet()
-        .removeIf(column -> {
-          try {
-            return !inspector.hasProvenValues(
-                SqlText.quoteIdentifier(column.getKey()),
-                column.getValue(),
-                inspections.config().postgres().timeZone());
-          } catch (QueryException _) {
-            // The constants, such as a pattern or a length, are not values of the column.
-            return true;
-          }
-        });
+    Map<String, List<String>> values = new LinkedHashMap<>();
+    String timeZone = inspections.config().postgres().timeZone();
+    inspector
+        .listConstrainedColumns()
+        .forEach(column ->
+            values.put(column, PartitionDeclaration.deriveValues(inspector, column, timeZone)));
+    values.values().removeIf(List::isEmpty);
     return values;
   }
 

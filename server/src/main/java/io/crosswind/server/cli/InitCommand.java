@@ -3,12 +3,12 @@ package io.crosswind.server.cli;
 import com.google.common.collect.ImmutableMap;
 import io.crosswind.server.catalog.CheckReport;
 import io.crosswind.server.catalog.TableDiscovery;
+import io.crosswind.server.cli.SourceArguments.Argument;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigException;
 import io.crosswind.server.config.ConfigFile;
 import io.crosswind.server.config.ConfigLoader;
-import io.crosswind.server.config.SourceUrl;
-import io.crosswind.server.config.TableConfig;
+import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.source.postgresql.PostgresDriver;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -35,7 +34,8 @@ import picocli.CommandLine.Parameters;
     name = "init",
     description = {
       "Writes a configuration file from source URLs, with a logical table for each readable table in any schema, except partitions and child tables.",
-      "The password of source NAME is read from the file NAME in --password-dir, or from the environment variable NAME_PASSWORD, in upper case, if either exists."
+      "Sources with mostly the same tables become a group.",
+      "The password of source or pattern NAME is read from the file NAME in --password-dir, or from the environment variable NAME_PASSWORD, in upper case, if either exists."
     })
 final class InitCommand implements Callable<Integer> {
   private static final Pattern ARGUMENT_PATTERN =
@@ -67,6 +67,13 @@ final class InitCommand implements Callable<Integer> {
           "The directory of password files, relative to the configuration file (default: ${DEFAULT-VALUE}).")
   private Path passwordDirectory = Path.of("passwords");
 
+  @Option(
+      names = "--password-file",
+      paramLabel = "FILE",
+      description =
+          "The password of each source that has none of its own, relative to the configuration file.")
+  private @Nullable Path passwordFile;
+
   @Option(names = "--insecure", description = "Use no TLS and no passwords, even beyond loopback.")
   private boolean isInsecure;
 
@@ -74,10 +81,8 @@ final class InitCommand implements Callable<Integer> {
       arity = "1..*",
       paramLabel = "[NAME[@REGION]=]URL",
       description =
-          "A source, as postgresql://USER@HOST[:PORT]/DATABASE. NAME defaults to the database's name.")
+          "A source, as postgresql://USER@HOST[:PORT]/DATABASE. NAME defaults to the database's name. With * in DATABASE, each matching database of the server is a source, and NAME is that of their group.")
   private List<String> sourceArguments = List.of();
-
-  private record Argument(@Nullable String name, String region, String value) {}
 
   @Override
   public Integer call() throws IOException {
@@ -86,7 +91,15 @@ final class InitCommand implements Callable<Integer> {
     }
     Map<String, Object> document = new LinkedHashMap<>();
     document.put("nodes", describeNodes());
-    document.put("sources", sourceArguments.stream().map(this::describeSource).toList());
+    var driver = new PostgresDriver(System::getenv);
+    List<SourceArguments.Source> sources =
+        new SourceArguments(
+                driver,
+                new SecurityConfig(isInsecure, null, null),
+                configFile,
+                passwordDirectory,
+                passwordFile)
+            .listSources(sourceArguments.stream().map(InitCommand::parseArgument).toList());
     boolean isSecured = !isInsecure && !nodeArguments.isEmpty();
     if (isInsecure) {
       document.put("security", Map.of("mode", "insecure"));
@@ -96,15 +109,21 @@ final class InitCommand implements Callable<Integer> {
           ImmutableMap.of("certificate_dir", "certificates", "users_file", "users.yaml"));
     }
     ClusterConfig config;
-    TableDiscovery.Proposal proposal;
+    List<String> notes = new ArrayList<>();
+    document.putAll(new SectionWriter(sources, List.of()).describeSections());
     Files.writeString(configFile, formatYaml(document), StandardOpenOption.CREATE_NEW);
     try {
       config = ConfigLoader.loadConfig(configFile);
-      proposal = TableDiscovery.proposeTables(new PostgresDriver(System::getenv), config);
+      TableDiscovery.Proposal proposal = TableDiscovery.proposeTables(driver, config);
       if (proposal.locale() != null) {
         document.put("postgres", Map.of("locale", proposal.locale()));
       }
-      document.put("tables", proposal.tables().stream().map(InitCommand::describeTable).toList());
+      var writer = new SectionWriter(sources, proposal.tables());
+      Map<String, Object> sections = writer.describeSections();
+      document.keySet().removeAll(sections.keySet());
+      document.putAll(sections);
+      notes.addAll(writer.getNotes());
+      notes.addAll(proposal.notes());
       Files.writeString(configFile, formatYaml(document));
     } catch (RuntimeException failure) {
       Files.delete(configFile);
@@ -113,7 +132,7 @@ final class InitCommand implements Callable<Integer> {
 
     System.out.printf(
         "Wrote %s. Tables of the same name in several sources became one table.%n", configFile);
-    proposal.notes().forEach(note -> System.out.println(CheckReport.removeControlCharacters(note)));
+    notes.forEach(note -> System.out.println(CheckReport.removeControlCharacters(note)));
     System.out.println("Next:");
     if (isSecured) {
       System.out.printf(
@@ -148,63 +167,6 @@ final class InitCommand implements Callable<Integer> {
               CLUSTER_PORT + portOffset));
     }
     return nodes;
-  }
-
-  private Map<String, Object> describeSource(String text) {
-    Argument source = parseArgument(text);
-    String name;
-    try {
-      name =
-          Objects.requireNonNullElse(source.name(), SourceUrl.parseUrl(source.value()).database());
-    } catch (IllegalArgumentException failure) {
-      throw new ConfigException("invalid source URL: " + failure.getMessage(), failure);
-    }
-    Map<String, Object> entry =
-        new LinkedHashMap<>(
-            ImmutableMap.of("name", name, "region", source.region(), "url", source.value()));
-    String passwordVariable = name.toUpperCase(Locale.ROOT).replaceAll("\\W", "_") + "_PASSWORD";
-    Path passwordFile = passwordDirectory.resolve(name);
-    if (Files.isRegularFile(configFile.toAbsolutePath().resolveSibling(passwordFile))) {
-      entry.put("password_file", passwordFile.toString());
-    } else if (System.getenv(passwordVariable) != null) {
-      entry.put("password_env", passwordVariable);
-    }
-    return entry;
-  }
-
-  private static Map<String, Object> describeTable(TableConfig table) {
-    Map<String, Object> entry = new LinkedHashMap<>(Map.of("name", table.name()));
-    List<Map<String, Object>> partitions =
-        table.partitions().stream().map(partition -> describePartition(table, partition)).toList();
-    if (table.partitionColumn() != null) {
-      entry.put("partition_column", table.partitionColumn());
-    }
-    if (!table.optionalColumns().isEmpty()) {
-      entry.put("optional_columns", table.optionalColumns());
-    }
-    entry.putAll(
-        partitions.size() == 1
-            ? partitions.getFirst()
-            : Map.of(table.isCopied() ? "copies" : "partitions", partitions));
-    return entry;
-  }
-
-  private static Map<String, Object> describePartition(
-      TableConfig table, TableConfig.Partition partition) {
-    Map<String, Object> entry = new LinkedHashMap<>(Map.of("source", partition.source()));
-    if (partition.schema() != null) {
-      entry.put("schema", partition.schema());
-    }
-    if (!partition.table().equals(table.name())) {
-      entry.put("table", partition.table());
-    }
-    if (!partition.values().isEmpty()) {
-      entry.put("values", partition.values());
-    }
-    if (!partition.columns().isEmpty()) {
-      entry.put("columns", partition.columns());
-    }
-    return entry;
   }
 
   private static Argument parseArgument(String text) {

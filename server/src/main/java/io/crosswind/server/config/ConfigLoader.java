@@ -4,6 +4,7 @@ import com.google.common.base.Enums;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -29,7 +30,15 @@ public final class ConfigLoader {
   private final Set<String> sourceNames = new HashSet<>();
   private final Set<String> relationNames = new HashSet<>();
 
+  private final Map<String, YamlValue> groups = new HashMap<>();
+  private final Map<String, List<String>> membersByGroup = new TreeMap<>();
   private final Map<String, String> regions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+  /** What a source inherits from its group, and a replica from its source. */
+  private record ServerDefaults(
+      @Nullable String passwordEnv, @Nullable Path passwordFile, @Nullable Integer maxConnections) {
+    static final ServerDefaults NONE = new ServerDefaults(null, null, null);
+  }
 
   private ConfigLoader() {}
 
@@ -44,12 +53,34 @@ public final class ConfigLoader {
 
   private ClusterConfig parseCluster(YamlValue root) {
     root.checkKeys(
-        "nodes", "sources", "tables", "views", "planner", "limits", "postgres", "security");
+        "nodes",
+        "source_groups",
+        "sources",
+        "tables",
+        "views",
+        "planner",
+        "limits",
+        "postgres",
+        "security");
     List<NodeConfig> nodes = parseNodes(root.getValue("nodes"));
+    root.listItems("source_groups").forEach(this::parseGroup);
+    List<SourceConfig> sources =
+        root.getValue("sources").asList().stream().map(this::parseSource).toList();
+    var tableParser = new TableParser(sourceNames, membersByGroup);
+    List<TableConfig> tables = new ArrayList<>();
+    List<AllTablesConfig> allTables = new ArrayList<>();
+    for (YamlValue table : root.listItems("tables")) {
+      if (table.findValue("all_tables").isPresent()) {
+        tableParser.parseAllTables(table, allTables).ifPresent(allTables::add);
+      } else {
+        tables.add(tableParser.parseTable(table, this::parseRelationName));
+      }
+    }
     return new ClusterConfig(
         nodes,
-        root.getValue("sources").asList().stream().map(this::parseSource).toList(),
-        root.listItems("tables").stream().map(this::parseTable).toList(),
+        sources,
+        List.copyOf(tables),
+        List.copyOf(allTables),
         root.listItems("views").stream().map(this::parseView).toList(),
         parsePlanner(root),
         parseLimits(root),
@@ -102,10 +133,44 @@ public final class ConfigLoader {
     return port;
   }
 
+  /** Checks every value, also of a group whose members override it. */
+  private void parseGroup(YamlValue group) {
+    group.checkKeys("name", "region", "password_env", "password_file", "max_connections");
+    String name = parseLabel(group.getValue("name"));
+    if (groups.put(name, group) != null) {
+      throw group.getValue("name").createError("\"%s\" is used twice".formatted(name));
+    }
+    membersByGroup.put(name, new ArrayList<>());
+    group.findValue("region").ifPresent(YamlValue::asString);
+    var _ = parseDefaults(group, ServerDefaults.NONE);
+  }
+
   private SourceConfig parseSource(YamlValue source) {
     source.checkKeys(
-        "name", "region", "url", "password_env", "password_file", "max_connections", "replicas");
-    ServerConfig primary = parseServer(source, null);
+        "name",
+        "group",
+        "region",
+        "url",
+        "password_env",
+        "password_file",
+        "max_connections",
+        "replicas");
+    Optional<YamlValue> groupName = source.findValue("group");
+    groupName.ifPresent(name ->
+        TableParser.getMembers(membersByGroup, name).add(source.getValue("name").asString()));
+    Optional<YamlValue> group = groupName.map(name -> groups.get(name.asString()));
+    ServerDefaults defaults =
+        parseDefaults(
+            source,
+            group
+                .map(entry -> parseDefaults(entry, ServerDefaults.NONE))
+                .orElse(ServerDefaults.NONE));
+    YamlValue regionOwner =
+        group
+            .filter(entry ->
+                source.findValue("region").isEmpty() && entry.findValue("region").isPresent())
+            .orElse(source);
+    ServerConfig primary = parseServer(source, regionOwner, defaults, null);
     if (RESERVED_SCHEMA_PATTERN.matcher(primary.name()).matches()) {
       throw source
           .getValue("name")
@@ -116,7 +181,7 @@ public final class ConfigLoader {
     for (YamlValue replica : source.listItems("replicas")) {
       replica.checkKeys(
           "name", "region", "url", "password_env", "password_file", "max_connections");
-      servers.add(parseServer(replica, primary));
+      servers.add(parseServer(replica, replica, parseDefaults(replica, defaults), primary));
       if (!servers.getLast().url().database().equals(primary.url().database())) {
         throw replica
             .getValue("url")
@@ -128,37 +193,42 @@ public final class ConfigLoader {
     return new SourceConfig(primary.name(), List.copyOf(servers));
   }
 
-  private ServerConfig parseServer(YamlValue server, @Nullable ServerConfig primary) {
+  private ServerConfig parseServer(
+      YamlValue server,
+      YamlValue regionOwner,
+      ServerDefaults defaults,
+      @Nullable ServerConfig primary) {
     String name =
         addUnique(serverNames, server.getValue("name"), parseLabel(server.getValue("name")));
-    Optional<YamlValue> variable = server.findValue("password_env");
-    Optional<YamlValue> file = server.findValue("password_file");
+    return new ServerConfig(
+        name,
+        primary == null ? name : primary.name(),
+        parseRegion(regionOwner),
+        primary != null,
+        server
+            .getValue("url")
+            .parseWith(text -> SourceUrl.parseUrl(text).resolveFiles(server::resolvePath)),
+        defaults.passwordEnv(),
+        defaults.passwordFile(),
+        defaults.maxConnections());
+  }
+
+  /** Either password key replaces both inherited ones. */
+  private static ServerDefaults parseDefaults(YamlValue entry, ServerDefaults inherited) {
+    Optional<YamlValue> variable = entry.findValue("password_env");
+    Optional<YamlValue> file = entry.findValue("password_file");
     if (variable.isPresent() && file.isPresent()) {
       throw file.get()
           .createError("expected at most one of the keys password_env and password_file");
     }
-    ServerConfig inherited = variable.isPresent() || file.isPresent() ? null : primary;
-    return new ServerConfig(
-        name,
-        primary == null ? name : primary.name(),
-        parseRegion(server),
-        primary != null,
-        server
-            .getValue("url")
-            .parseWith(
-                text -> SourceUrl.parseUrl(text).resolveRootCertificate(server::resolvePath)),
-        inherited != null
-            ? inherited.passwordEnv()
-            : variable.map(YamlValue::asString).orElse(null),
-        inherited != null ? inherited.passwordFile() : file.map(YamlValue::asPath).orElse(null),
-        server
+    boolean hasPassword = variable.isPresent() || file.isPresent();
+    return new ServerDefaults(
+        hasPassword ? variable.map(YamlValue::asString).orElse(null) : inherited.passwordEnv(),
+        hasPassword ? file.map(YamlValue::asPath).orElse(null) : inherited.passwordFile(),
+        entry
             .findValue("max_connections")
             .map(value -> value.asInt(2, 10_000))
-            .orElse(primary == null ? null : primary.maxConnections()));
-  }
-
-  private TableConfig parseTable(YamlValue table) {
-    return new TableParser(sourceNames).parseTable(table, this::parseRelationName);
+            .orElse(inherited.maxConnections()));
   }
 
   private ViewConfig parseView(YamlValue view) {

@@ -84,7 +84,7 @@ public record SourceUrl(
     return "%s:%d/%s".formatted(host.toLowerCase(Locale.ROOT), port, database);
   }
 
-  SourceUrl resolveRootCertificate(Function<String, Path> resolver) {
+  public SourceUrl resolveFiles(Function<String, Path> resolver) {
     return sslRootCert == null || sslRootCert.equals("system")
         ? this
         : new SourceUrl(

@@ -162,6 +162,10 @@ public final class YamlValue {
     return node instanceof ScalarNode scalar && scalar.getValue().equalsIgnoreCase("null");
   }
 
+  public boolean isList() {
+    return node instanceof SequenceNode;
+  }
+
   public List<YamlValue> asList() {
     if (!(node instanceof SequenceNode sequence)) {
       throw createError("expected a list");

@@ -61,6 +61,7 @@ public record Grant(String schema, String table, boolean isAmbiguous, boolean ex
         config.sources().stream().map(SourceConfig::name).collect(Collectors.toSet());
     return sourceNames.contains(resolveSchema(sourceNames).schema)
         || equals(ALL_TABLES)
+        || (schema.equals("public") && !config.allTables().isEmpty())
         || config.views().stream().anyMatch(view -> equals(new Grant("public", view.name())))
         || config.tables().stream()
             .anyMatch(table -> coversTable(new TableName("public", table.name())));

@@ -52,6 +52,9 @@ public interface SchemaReader {
 
   TableInspector inspectTable(SourceTable table);
 
+  /** Returns the server's databases that the role may connect to, except templates. */
+  List<String> listDatabases();
+
   /** Returns one sentence for each privilege or setting that keeps the server from being read. */
   List<String> listErrors();
 

@@ -52,6 +52,8 @@ public final class SourceIdentity {
   }
 
   private static int hashTables(ClusterConfig config) {
-    return Hashing.murmur3_32_fixed().hashUnencodedChars(config.tables().toString()).asInt();
+    return Hashing.murmur3_32_fixed()
+        .hashUnencodedChars(config.tables() + " " + config.allTables())
+        .asInt();
   }
 }

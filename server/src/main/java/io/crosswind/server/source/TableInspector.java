@@ -2,7 +2,6 @@ package io.crosswind.server.source;
 
 import io.crosswind.planner.schema.ValueType;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** Answers questions about one source table. Expressions are SQL over its unqualified columns. */
@@ -33,8 +32,14 @@ public interface TableInspector {
    */
   Optional<String> findUndeclaredValue(String expression, List<String> values, String timeZone);
 
-  /** Returns the constants of the CHECK constraints that mention one column, by column. */
-  Map<String, List<String>> listConstraintValues();
+  /**
+   * Returns the constants of each CHECK constraint that mentions {@code column}, those with fewer
+   * columns first.
+   */
+  List<List<String>> listConstraintConstants(String column);
+
+  /** Returns the columns that a CHECK constraint mentions. */
+  List<String> listConstrainedColumns();
 
   /**
    * Scans the table, and returns a value that is equal for equal multisets of rows; empty if the

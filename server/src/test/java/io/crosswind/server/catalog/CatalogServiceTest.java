@@ -376,8 +376,9 @@ class CatalogServiceTest {
     }
     server.executeScript("a", "DROP TABLE \"Other\".orders");
     peer.refreshSource("a");
-    assertThat(peer.getCatalog().unavailableTables().get(ORDERS).message())
-        .contains("no table \"Other.orders\"", "[public] with the key schema");
+    assertThat(peer.getCatalog().tables().get(ORDERS).partitions().getFirst().table())
+        .extracting(SourceTable::name, SourceTable::definitionHash)
+        .containsExactly(new TableName("Other", "orders"), 0L);
   }
 
   @Test

@@ -430,7 +430,7 @@ class InitAndCheckTest {
     return runCommand(directory, List.of(), arguments);
   }
 
-  private static String runCommand(Path directory, List<String> jvmOptions, String... arguments) {
+  static String runCommand(Path directory, List<String> jvmOptions, String... arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("--enable-native-access=ALL-UNNAMED");

@@ -33,9 +33,13 @@ public final class TestNode implements AutoCloseable {
 
   public TestNode(Path directory, TestPostgres server, List<String> sources, String sections)
       throws IOException {
+    this(directory, formatSources(server, sources) + sections);
+  }
+
+  /** {@code sections} is the configuration without {@code nodes}. */
+  public TestNode(Path directory, String sections) throws IOException {
     file = Files.createDirectories(directory).resolve("crosswind.yaml");
-    ClusterConfig config =
-        TestConfigs.createConfig(directory, 1, formatSources(server, sources) + sections);
+    ClusterConfig config = TestConfigs.createConfig(directory, 1, sections);
     baseConfiguration = Files.readString(file);
     sqlPort = config.getNode("n0").sqlPort();
     httpPort = config.getNode("n0").httpPort();

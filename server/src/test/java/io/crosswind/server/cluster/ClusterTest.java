@@ -580,6 +580,7 @@ public class ClusterTest {
         nodes,
         config.sources(),
         config.tables(),
+        config.allTables(),
         config.views(),
         config.planner(),
         config.limits(),

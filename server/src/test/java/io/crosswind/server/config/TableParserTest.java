@@ -2,6 +2,7 @@ package io.crosswind.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class TableParserTest {
   private static final String SOURCES =
-      "sources: [{name: a, region: R0, url: 'postgresql://u@h/a'}, {name: b, region: r1, url: 'postgresql://u@h/b'}]\n";
+      "sources: [{name: a, region: R0, url: 'postgresql://u@h/a'}, {name: b, group: g, region: r1, url: 'postgresql://u@h/b'}]\n";
 
   @TempDir Path directory;
 
@@ -32,6 +33,36 @@ class TableParserTest {
     assertThat(config.listServers().getFirst().region()).isEqualTo("r0");
   }
 
+  @Test
+  void membersInheritTheirGroupsKeys() throws IOException {
+    ClusterConfig config =
+        TestConfigs.createConfig(
+            directory,
+            1,
+            """
+            source_groups: [{name: g, region: eu, password_file: secret, max_connections: 7}]
+            sources:
+              - {name: a, group: g, url: 'postgresql://u@a/d', replicas: [{name: r, region: us, url: 'postgresql://u@r/d'}]}
+              - {name: b, group: g, region: ap, url: 'postgresql://u@b/d', password_env: B, max_connections: 3}
+            tables: [{name: t, group: g, columns: {x: [y, z]}, partitions: [{source: b, columns: {x: w}}]}]
+            """);
+    assertThat(config.listServers())
+        .extracting(
+            ServerConfig::region,
+            ServerConfig::passwordFile,
+            ServerConfig::passwordEnv,
+            ServerConfig::maxConnections)
+        .containsExactly(
+            tuple("eu", directory.resolve("secret"), null, 7),
+            tuple("us", directory.resolve("secret"), null, 7),
+            tuple("ap", null, "B", 3));
+    assertThat(config.tables().getFirst().partitions())
+        .containsExactly(
+            new TableConfig.Partition(
+                "a", null, "t", Map.of(), List.of(), Map.of("x", List.of("y", "z"))),
+            new TableConfig.Partition("b", null, "t", Map.of("x", "w"), List.of()));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -47,6 +78,14 @@ class TableParserTest {
           source: a, columns: {x: a, x: b}                     | columns.x: duplicate key
           source: a, copies: [{source: b}]                     | exactly one of the keys
           copies: [{source: a}, {source: a}]                   | "a" is used twice
+          source: a, columns: {x: []}                          | columns.x: expected at least one name
+          source: a, columns: {x: [y, 'y + 1']}                | columns.x[1]: expected the name of a stored column
+          source: a, columns: {x: [null, y]}                   | columns.x[1]: no column can follow NULL
+          group: unknown                                       | group: "unknown" is not listed under source_groups
+          group: unused                                        | group: no source has "group: unused"
+          group: g, source: a                                  | exactly one of the keys
+          group: g, all_tables: true                           | name: unknown key
+          group: g, copies: true, partition_column: c          | copies cannot have a partition column
           copies: [{source: a}], partition_column: c           | copies cannot have a partition column
           """)
   void namesTheKeyOfABadEntry(String keys, String expectedMessage) {
@@ -57,6 +96,9 @@ class TableParserTest {
   }
 
   private ClusterConfig loadTable(String entry) throws IOException {
-    return TestConfigs.createConfig(directory, 1, SOURCES + "tables: [" + entry + "]\n");
+    return TestConfigs.createConfig(
+        directory,
+        1,
+        SOURCES + "tables: [" + entry + "]\nsource_groups: [{name: g}, {name: unused}]\n");
   }
 }

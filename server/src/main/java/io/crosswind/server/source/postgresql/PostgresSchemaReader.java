@@ -126,6 +126,13 @@ record PostgresSchemaReader(
   }
 
   @Override
+  public List<String> listDatabases() {
+    return readStrings(
+        Command.of(
+            "SELECT datname FROM pg_database WHERE datallowconn AND NOT datistemplate AND has_database_privilege(oid, 'CONNECT') ORDER BY datname"));
+  }
+
+  @Override
   public List<String> listErrors() {
     return readStrings(Command.of(RoleChecks.ERRORS, Boolean.toString(server.isReplica())));
   }

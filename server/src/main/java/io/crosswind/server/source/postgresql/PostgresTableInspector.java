@@ -16,9 +16,7 @@ import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.source.PartitionGuard;
 import io.crosswind.server.source.TableInspector;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -141,30 +139,42 @@ record PostgresTableInspector(
   }
 
   @Override
-  public Map<String, List<String>> listConstraintValues() {
+  public List<List<String>> listConstraintConstants(String column) {
     String sql =
         """
-        SELECT attname, pg_get_constraintdef(k.oid)
-        FROM pg_constraint k JOIN pg_attribute ON attrelid = conrelid AND conkey = ARRAY[attnum]
-        WHERE conrelid = $1::regclass AND contype = 'c' AND convalidated ORDER BY attnum, conname\
+        SELECT pg_get_constraintdef(k.oid)
+        FROM pg_constraint k JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+        WHERE conrelid = $1::regclass AND attname = $2 AND contype = 'c' AND convalidated
+        ORDER BY cardinality(conkey), conname\
         """;
-    Map<String, List<String>> values = new LinkedHashMap<>();
-    for (CommandResult.Row row :
-        executeCommands(Command.of(sql, SqlText.quoteTableName(table))).getRows()) {
-      List<String> constants =
-          CONSTANT_PATTERN
-              .matcher(row.getString(1))
-              .results()
-              .map(match ->
-                  match.group(1) == null ? match.group(2) : match.group(1).replace("''", "'"))
-              .filter(Objects::nonNull)
-              .distinct()
-              .toList();
-      if (!constants.isEmpty()) {
-        values.putIfAbsent(row.getString(0), constants);
-      }
-    }
-    return values;
+    return executeCommands(
+            createPathCommand(), Command.of(sql, SqlText.quoteTableName(table), column))
+        .getRows()
+        .stream()
+        .map(row ->
+            CONSTANT_PATTERN
+                .matcher(row.getString(0))
+                .results()
+                .map(match ->
+                    match.group(1) == null ? match.group(2) : match.group(1).replace("''", "'"))
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList())
+        .filter(constants -> !constants.isEmpty())
+        .toList();
+  }
+
+  @Override
+  public List<String> listConstrainedColumns() {
+    String sql =
+        """
+        SELECT attname FROM pg_attribute WHERE attrelid = $1::regclass AND EXISTS (
+          SELECT FROM pg_constraint WHERE conrelid = attrelid AND contype = 'c' AND attnum = ANY (conkey))
+        ORDER BY attnum\
+        """;
+    return executeCommands(Command.of(sql, SqlText.quoteTableName(table))).getRows().stream()
+        .map(row -> row.getString(0))
+        .toList();
   }
 
   @Override

@@ -97,7 +97,7 @@ final class TableCheck {
             ? DefinitionHash.createDependencyCommand(table.name(), proof.columnNames())
             : TableState.createCommand(table.name(), table.traits());
     return command.withResultListener(result -> {
-      if (result.batches().isEmpty() || result.getFirstRow().getLong(0) != expectedHash) {
+      if ((result.batches().isEmpty() ? 0 : result.getFirstRow().getLong(0)) != expectedHash) {
         error = createDefinitionError(table.name());
       }
     });
@@ -179,7 +179,13 @@ final class TableCheck {
     String name = SqlText.quoteTableName(table.name());
     if (state == null || state.definitionHash() != table.definitionHash()) {
       accessByTable.remove(table.name());
-      error = createDefinitionError(table.name());
+      error =
+          state == null && table.definitionHash() == 0
+              ? QueryError.of(
+                      SqlState.UNDEFINED_TABLE,
+                      "there is no table %s that the role may read".formatted(name))
+                  .withCause(QueryError.Cause.MISSING_PARTITION)
+              : createDefinitionError(table.name());
       return;
     }
     statesInSnapshot.put(table.name(), state);

@@ -62,7 +62,8 @@ record TableState(long definitionHash, long storageHash, boolean isDirect, boole
       """;
 
   private static final String FROM_SQL =
-      " FROM pg_class c WHERE c.relname = $2 AND c.relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = $1)";
+      " FROM pg_class c WHERE c.relname = $2 AND c.relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = $1)"
+          + " AND has_schema_privilege(c.relnamespace, 'USAGE') AND has_table_privilege(c.oid, 'SELECT')";
 
   private static final String SQL =
       """
@@ -93,7 +94,7 @@ record TableState(long definitionHash, long storageHash, boolean isDirect, boole
     return Command.of(sql, table.schema(), table.name()).withCaching();
   }
 
-  /** Returns null if the table does not exist. */
+  /** Returns null if the table does not exist or, as in an import, the role may not read it. */
   static @Nullable TableState parseResult(CommandResult result) {
     return result.batches().isEmpty()
         ? null
