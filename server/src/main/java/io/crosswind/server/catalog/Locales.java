@@ -25,6 +25,10 @@ final class Locales {
   private static final DatabaseLocale C_LOCALE = new DatabaseLocale("C", "C", null);
   private static final Pattern LIBC_NAME_PATTERN = Pattern.compile("C|POSIX|.*[._].*");
 
+  /** Such as {@code English_United States.1252}, {@code German_Germany.utf8} or {@code en-US}. */
+  private static final Pattern WINDOWS_NAME_PATTERN =
+      Pattern.compile("(?!POSIX$)\\p{Lu}[^_.]+_.*|.*\\.\\d+|[a-z]{2,3}-.*");
+
   private static final String BUILTIN_UNICODE_NAME = "PG_UNICODE_FAST";
 
   private Locales() {}
@@ -45,7 +49,7 @@ final class Locales {
     }
     Map<String, List<DatabaseLocale>> groups =
         schemas.stream()
-            .filter(Locales::isUtf8)
+            .filter(Locales::canSupplyLocale)
             .map(SourceSchema::locale)
             .collect(
                 Collectors.groupingBy(
@@ -69,7 +73,7 @@ final class Locales {
 
     Map<String, String> locales =
         Maps.transformValues(
-            Maps.filterValues(schemas, Locales::isUtf8),
+            Maps.filterValues(schemas, Locales::canSupplyLocale),
             schema -> normalizeLocale(schema.locale()));
     String chosen = normalizeLocale(chooseLocale(null, schemas.values()));
     for (String assumed : Sets.union(Set.copyOf(locales.values()), Set.of("another locale"))) {
@@ -94,6 +98,13 @@ final class Locales {
         .filter(locale -> schemas.stream().anyMatch(schema -> hasLocale(schema, locale)))
         .findFirst()
         .orElse(unicode);
+  }
+
+  /** No node has the locales of Windows. */
+  private static boolean canSupplyLocale(SourceSchema schema) {
+    return isUtf8(schema)
+        && Stream.of(schema.locale().collate(), schema.locale().ctype())
+            .noneMatch(WINDOWS_NAME_PATTERN.asMatchPredicate());
   }
 
   static boolean hasLocale(SourceSchema schema, DatabaseLocale locale) {

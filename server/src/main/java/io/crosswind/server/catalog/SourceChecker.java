@@ -53,7 +53,8 @@ public final class SourceChecker {
   /** Reports on each server and configured table, and returns their catalog. */
   public Catalog checkSources() {
     Map<String, Inspection> results =
-        inspections.mapServers(config.listServers(), this::inspectServer);
+        inspections.mapServers(
+            config.listServers(), server -> trySession(server, inspectServer(server)));
     Map<String, SourceState> states = Maps.transformValues(results, Inspection::state);
     Catalog catalog = CatalogMerger.mergeCatalog(config, states, null);
     for (ServerConfig server : config.listServers()) {
@@ -102,6 +103,16 @@ public final class SourceChecker {
       reportCopies(tables, groups);
     }
     return catalog;
+  }
+
+  /** Adds the error of a {@link SessionTrial}, unless {@code inspection} has found one already. */
+  private Inspection trySession(ServerConfig server, Inspection inspection) {
+    SourceSchema schema = inspection.state().schema();
+    if (schema != null && inspection.errors().isEmpty()) {
+      SessionTrial.findError(inspections.driver(), config, server, schema)
+          .ifPresent(error -> inspection.errors().add("a node cannot query it: " + error));
+    }
+    return inspection;
   }
 
   private Inspection inspectServer(ServerConfig server) {

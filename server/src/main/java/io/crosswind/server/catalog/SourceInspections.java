@@ -27,7 +27,7 @@ import java.util.stream.Gatherers;
 
 /** Connects to configured servers directly, without a cluster. */
 record SourceInspections(SourceDriver driver, ClusterConfig config) {
-  private static final int MAX_CONCURRENT_SERVER_COUNT = 32;
+  private static final int MAX_CONCURRENT_SERVER_COUNT = 16;
   private static final String UNREADABLE = "unreadable";
 
   /**

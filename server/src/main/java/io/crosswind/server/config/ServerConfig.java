@@ -1,7 +1,6 @@
 package io.crosswind.server.config;
 
 import java.nio.file.Path;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +25,20 @@ public record ServerConfig(
         name, source, region, isReplica, url, passwordEnv, passwordFile, newMaxConnections);
   }
 
-  /** Returns a text that is equal for the URLs that spell one host and port alike. */
+  public ServerConfig withHost(SourceUrl.Host host) {
+    return new ServerConfig(
+        name,
+        source,
+        region,
+        isReplica,
+        url.withHost(host),
+        passwordEnv,
+        passwordFile,
+        maxConnections);
+  }
+
+  /** Returns a text that is equal for the URLs that spell their hosts and ports alike. */
   public String formatEndpoint() {
-    return url.host().toLowerCase(Locale.ROOT) + ":" + url.port();
+    return url.formatHosts();
   }
 }

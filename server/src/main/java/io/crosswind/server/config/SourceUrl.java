@@ -1,5 +1,6 @@
 package io.crosswind.server.config;
 
+import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
@@ -16,50 +17,83 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A parsed {@code postgresql://USER@HOST:PORT/DATABASE?NAME=VALUE&...} URL, whose parameters are
- * libpq's.
+ * A parsed {@code postgresql://USER@HOST:PORT,.../DATABASE?NAME=VALUE&...} URL, whose parameters
+ * are libpq's.
  *
  * @param sslMode a libpq mode, or null if the URL has none
  * @param allowedAuthMethods the methods that {@code require_auth} allows, or null if the URL has
  *     none
+ * @param targetSessionAttrs a libpq value, or null if the URL has none
+ * @param sslCert with {@code sslKey}, the PEM files of a client certificate
  */
 public record SourceUrl(
-    String host,
-    int port,
+    List<Host> hosts,
     String database,
     String user,
     @Nullable String sslMode,
     @Nullable String sslRootCert,
     String channelBinding,
-    @Nullable List<String> allowedAuthMethods) {
+    @Nullable List<String> allowedAuthMethods,
+    @Nullable String targetSessionAttrs,
+    @Nullable String sslCert,
+    @Nullable String sslKey) {
   private static final int DEFAULT_PORT = 5432;
+  private static final int MAX_HOST_COUNT = 16;
+  private static final String SYNTAX_ERROR =
+      "expected postgresql://USER@HOST[:PORT][,HOST[:PORT]...]/DATABASE";
   private static final Pattern URL_PATTERN =
       Pattern.compile(
-          "postgres(?:ql)?://(?<user>[^/?]+)@(?:\\[(?<ipv6>[0-9a-f:.]+)]|(?<host>[\\w.-]+))"
-              + "(?::(?<port>\\d{1,5}))?/(?<database>[^/?]+)(?:\\?(?<parameters>.*))?",
+          "postgres(?:ql)?://(?<user>[^/?]+)@(?<hosts>[^/?@]+)/(?<database>[^/?]+)(?:\\?(?<parameters>.*))?",
           Pattern.CASE_INSENSITIVE);
+  private static final Pattern HOST_PATTERN =
+      Pattern.compile(
+          "(?:\\[(?<ipv6>[0-9a-f:.]+)]|(?<host>[\\w.-]+))(?::(?<port>\\d{1,5}))?",
+          Pattern.CASE_INSENSITIVE);
+  private static final List<String> SESSION_ATTRIBUTES =
+      List.of("any", "read-write", "read-only", "primary", "standby", "prefer-standby");
   private static final List<String> SSL_MODES =
       List.of("disable", "prefer", "require", "verify-ca", "verify-full");
   private static final List<String> CHANNEL_BINDING_MODES = List.of("disable", "prefer", "require");
   private static final List<String> AUTH_METHODS =
       List.of("none", "password", "md5", "scram-sha-256", "gss", "sspi", "oauth");
   private static final List<String> PARAMETER_NAMES =
-      List.of("sslmode", "sslrootcert", "channel_binding", "require_auth");
+      List.of(
+          "sslmode",
+          "sslrootcert",
+          "sslcert",
+          "sslkey",
+          "channel_binding",
+          "require_auth",
+          "target_session_attrs");
+
+  /** One entry of the host list. */
+  public record Host(String name, int port) {
+    @Override
+    public String toString() {
+      return name.toLowerCase(Locale.ROOT) + ":" + port;
+    }
+  }
 
   /** Throws IllegalArgumentException with a message that never quotes the URL's credentials. */
   public static SourceUrl parseUrl(String text) {
     Matcher matcher = URL_PATTERN.matcher(text);
     if (!matcher.matches()) {
-      throw new IllegalArgumentException("expected postgresql://USER@HOST[:PORT]/DATABASE");
+      throw new IllegalArgumentException(SYNTAX_ERROR);
     }
     if (matcher.group("user").contains(":")) {
       throw new IllegalArgumentException(
           "the URL must not contain a password; use password_file or password_env");
     }
-    int port =
-        matcher.group("port") == null ? DEFAULT_PORT : Integer.parseInt(matcher.group("port"));
-    if (port < 1 || port > 65_535) {
-      throw new IllegalArgumentException("the port must be from 1 to 65535, got " + port);
+    List<Host> hosts =
+        Splitter.on(',')
+            .trimResults()
+            .splitToStream(matcher.group("hosts"))
+            .map(SourceUrl::parseHost)
+            .distinct()
+            .toList();
+    if (hosts.size() > MAX_HOST_COUNT) {
+      throw new IllegalArgumentException(
+          "a URL may have at most %d hosts, got %d".formatted(MAX_HOST_COUNT, hosts.size()));
     }
     Map<String, String> parameters = parseParameters(matcher.group("parameters"));
     String sslMode = parameters.get("sslmode");
@@ -68,34 +102,78 @@ public record SourceUrl(
     }
     String channelBinding = parameters.getOrDefault("channel_binding", "prefer");
     checkValue("channel_binding", channelBinding, CHANNEL_BINDING_MODES);
+    String targetSessionAttrs = parameters.get("target_session_attrs");
+    if (targetSessionAttrs != null) {
+      checkValue("target_session_attrs", targetSessionAttrs, SESSION_ATTRIBUTES);
+    }
+    if (parameters.containsKey("sslcert") != parameters.containsKey("sslkey")) {
+      throw new IllegalArgumentException("a client certificate needs both sslcert and sslkey");
+    }
     return new SourceUrl(
-        Objects.requireNonNullElse(matcher.group("ipv6"), matcher.group("host")),
-        port,
+        hosts,
         decodeComponent(matcher.group("database")),
         decodeComponent(matcher.group("user")),
         sslMode,
         parameters.get("sslrootcert"),
         channelBinding,
-        parseAuthMethods(parameters.getOrDefault("require_auth", "")));
+        parseAuthMethods(parameters.getOrDefault("require_auth", "")),
+        targetSessionAttrs,
+        parameters.get("sslcert"),
+        parameters.get("sslkey"));
   }
 
-  /** Returns the host, port and database. */
+  public String formatHosts() {
+    return Joiner.on(',').join(hosts);
+  }
+
+  /** Returns the hosts, ports and database. */
   public String formatAddress() {
-    return "%s:%d/%s".formatted(host.toLowerCase(Locale.ROOT), port, database);
+    return formatHosts() + "/" + database;
   }
 
+  /** Returns this URL with {@code host} as its only one. */
+  public SourceUrl withHost(Host host) {
+    return new SourceUrl(
+        List.of(host),
+        database,
+        user,
+        sslMode,
+        sslRootCert,
+        channelBinding,
+        allowedAuthMethods,
+        targetSessionAttrs,
+        sslCert,
+        sslKey);
+  }
+
+  /** Returns this URL with the paths that {@code resolver} gives for its files. */
   public SourceUrl resolveFiles(Function<String, Path> resolver) {
-    return sslRootCert == null || sslRootCert.equals("system")
-        ? this
-        : new SourceUrl(
-            host,
-            port,
-            database,
-            user,
-            sslMode,
-            resolver.apply(sslRootCert).toString(),
-            channelBinding,
-            allowedAuthMethods);
+    return new SourceUrl(
+        hosts,
+        database,
+        user,
+        sslMode,
+        sslRootCert == null || sslRootCert.equals("system")
+            ? sslRootCert
+            : resolver.apply(sslRootCert).toString(),
+        channelBinding,
+        allowedAuthMethods,
+        targetSessionAttrs,
+        sslCert == null ? null : resolver.apply(sslCert).toString(),
+        sslKey == null ? null : resolver.apply(sslKey).toString());
+  }
+
+  private static Host parseHost(String text) {
+    Matcher matcher = HOST_PATTERN.matcher(text);
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException(SYNTAX_ERROR);
+    }
+    int port =
+        matcher.group("port") == null ? DEFAULT_PORT : Integer.parseInt(matcher.group("port"));
+    if (port < 1 || port > 65_535) {
+      throw new IllegalArgumentException("the port must be from 1 to 65535, got " + port);
+    }
+    return new Host(Objects.requireNonNullElse(matcher.group("ipv6"), matcher.group("host")), port);
   }
 
   private static void checkValue(String name, String value, List<String> allowedValues) {

@@ -14,13 +14,25 @@ public sealed interface Endpoint {
     VERIFY_FULL
   }
 
+  /** PEM files: a certificate with its chain, and its unencrypted key. */
+  record ClientCertificate(Path certificateFile, Path keyFile) {}
+
   /**
    * A TCP address.
    *
    * @param rootCertificateFile PEM certificates to trust, or null for the JDK's trust store
    */
-  record Tcp(String host, int port, TlsMode tlsMode, @Nullable Path rootCertificateFile)
+  record Tcp(
+      String host,
+      int port,
+      TlsMode tlsMode,
+      @Nullable Path rootCertificateFile,
+      @Nullable ClientCertificate clientCertificate)
       implements Endpoint {
+    public Tcp(String host, int port, TlsMode tlsMode, @Nullable Path rootCertificateFile) {
+      this(host, port, tlsMode, rootCertificateFile, null);
+    }
+
     @Override
     public String toString() {
       return host + ":" + port;

@@ -1,5 +1,6 @@
 package io.crosswind.server.postgres;
 
+import com.google.common.collect.Queues;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -15,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +35,7 @@ public final class PostgresConnection implements AutoCloseable {
   private static final int CANCEL_REQUEST_CODE = 80_877_102;
   private static final int COPY_FLUSH_BYTE_COUNT = 64 * 1024;
   private static final int MAX_PARAMETER_COUNT = 65_535;
+  private static final Duration MAX_SEND_DELAY = Duration.ofSeconds(10);
 
   private final ConnectionOptions options;
   private final Transport transport;
@@ -40,6 +44,8 @@ public final class PostgresConnection implements AutoCloseable {
   private final MessageWriter writer;
   private final Map<String, CachedStatement> cachedStatements = new ConcurrentHashMap<>();
   private final Map<String, String> reportedParameters = new HashMap<>();
+  private final BlockingQueue<BackendPin.Pipeline> pinnedPipelines = new LinkedBlockingQueue<>();
+  private volatile @Nullable BackendPin backendPin;
   private int processId;
 
   /** With {@code secretKey}, the BackendKeyData, which a proxy may have generated. */
@@ -49,6 +55,7 @@ public final class PostgresConnection implements AutoCloseable {
   private Set<String> frozenParameters = Set.of();
   private @Nullable List<QueryError> collectedNotices;
   private volatile boolean isInTransaction;
+  private byte transactionStatus;
   private volatile boolean isOpen = true;
   private volatile @Nullable String lossCause;
   private volatile boolean sendsTrailingSync;
@@ -154,7 +161,7 @@ public final class PostgresConnection implements AutoCloseable {
   public void sendPipeline(List<Command> commands) {
     activity.startRequest();
     try {
-      for (Command command : commands) {
+      for (Command command : rewritePipeline(commands)) {
         writeCommand(command);
       }
       writer.startMessage('S').finishMessage();
@@ -173,7 +180,7 @@ public final class PostgresConnection implements AutoCloseable {
         // The buffer may still hold the results of an earlier pipeline.
         throw new IOException("the socket is closed");
       }
-      error = readResults(commands, results);
+      error = isPinned() ? readPinnedResults(results) : readResults(commands, results);
     } catch (IOException | RuntimeException failure) {
       throw closeAfterFailure(failure);
     }
@@ -191,6 +198,18 @@ public final class PostgresConnection implements AutoCloseable {
    */
   public void enableTrailingSync() {
     sendsTrailingSync = true;
+  }
+
+  /**
+   * Keeps one backend behind a pooler from now on; see {@link BackendPin}. No request may be in
+   * flight, and {@link #executeScript} cannot be used afterwards.
+   */
+  public void pinBackend(Duration idleTimeout) {
+    backendPin = new BackendPin(idleTimeout.toMillis());
+  }
+
+  public boolean isPinned() {
+    return backendPin != null;
   }
 
   /** Closes a TCP session once the server has been silent for {@code timeout} during a read. */
@@ -375,6 +394,37 @@ public final class PostgresConnection implements AutoCloseable {
     }
   }
 
+  private List<Command> rewritePipeline(List<Command> commands) {
+    BackendPin pin = backendPin;
+    if (pin == null) {
+      return commands;
+    }
+    BackendPin.Pipeline pipeline = pin.rewritePipeline(commands);
+    pinnedPipelines.add(pipeline);
+    return pipeline.commands();
+  }
+
+  /** Like {@link #readResults}. A reading thread can be a moment ahead of the sending one. */
+  private @Nullable QueryError readPinnedResults(List<CommandResult> results) throws IOException {
+    List<BackendPin.Pipeline> next = new ArrayList<>();
+    if (Queues.drainUninterruptibly(pinnedPipelines, next, 1, MAX_SEND_DELAY) == 0) {
+      throw new IOException("no pipeline was sent");
+    }
+    BackendPin.Pipeline pipeline = next.getFirst();
+    List<CommandResult> allResults = new ArrayList<>();
+    QueryError error = readResults(pipeline.commands(), allResults);
+    if (transactionStatus == 'I') {
+      throw new IOException(
+          "the pooler may have reassigned its backend"
+              + (error == null ? "" : " after: " + error.message()));
+    }
+    isInTransaction = pipeline.endsInTransaction() || transactionStatus == 'E';
+    if (error == null) {
+      pipeline.resultIndexes().forEach(index -> results.add(allResults.get(index)));
+    }
+    return error;
+  }
+
   /** Reads up to ReadyForQuery, and returns the server's error if there was one. */
   private @Nullable QueryError readResults(List<Command> commands, List<CommandResult> results)
       throws IOException {
@@ -398,7 +448,10 @@ public final class PostgresConnection implements AutoCloseable {
         }
       }
     }
-    isInTransaction = reader.readByte() != 'I';
+    transactionStatus = (byte) reader.readByte();
+    if (!isPinned()) {
+      isInTransaction = transactionStatus != 'I';
+    }
     reader.shrinkBuffer();
     return error;
   }

@@ -50,6 +50,18 @@ final class TlsClient {
     } else if (endpoint.tlsMode() == TlsMode.PREFER || endpoint.tlsMode() == TlsMode.REQUIRE) {
       builder.trustManager(InsecureTrustManagerFactory.INSTANCE);
     }
+    Endpoint.ClientCertificate client = endpoint.clientCertificate();
+    if (client != null) {
+      try {
+        builder.keyManager(client.certificateFile().toFile(), client.keyFile().toFile());
+      } catch (IllegalArgumentException failure) {
+        // An SSLException would make sslmode=prefer continue without TLS, and hide the cause.
+        throw new IOException(
+            "sslcert and sslkey must be readable PEM files, the key without a passphrase: "
+                + failure.getMessage(),
+            failure);
+      }
+    }
     return ((JdkSslContext) builder.build()).context().getSocketFactory();
   }
 }

@@ -323,7 +323,12 @@ public final class SourceGateway implements AutoCloseable {
     return config.listServers().stream()
         .filter(server ->
             server.name().equals(replica.name()) || server.name().equals(replica.source()))
-        .map(server -> server.name() + "=" + server.url().host() + ":" + server.url().port())
+        .map(server ->
+            server.name()
+                + "="
+                + server.url().hosts().stream()
+                    .map(host -> host.name() + ":" + host.port())
+                    .collect(Collectors.joining(",")))
         .collect(Collectors.joining(" "));
   }
 

@@ -7,14 +7,7 @@ import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.postgres.TestPostgres;
 import io.crosswind.server.source.postgresql.PostgresDriver;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -55,21 +48,6 @@ class SourceRoleTest {
   }
 
   @Test
-  void poolerIsNamed() throws IOException {
-    try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      Thread.startVirtualThread(() -> refuseStartupParameter(listener));
-      ClusterConfig config =
-          TestConfigs.createConfig(
-              directory,
-              1,
-              "sources: [{name: a, region: r0, url: 'postgresql://reader@127.0.0.1:%d/a?sslmode=disable'}]"
-                  .formatted(listener.getLocalPort()));
-      assertThat(checkSources(config))
-          .startsWith("error: source \"a\": the URL reaches a connection pooler such as PgBouncer");
-    }
-  }
-
-  @Test
   void moneyOfAnotherCurrencyKeepsItsAmount() throws IOException {
     try (var server = new TestPostgres(TestNode.openDirectory(directory).resolve("source"))) {
       try {
@@ -87,26 +65,6 @@ class SourceRoleTest {
                     "SELECT y.price::numeric, d.price FROM postgres.yen y, postgres.doubled d"))
             .isEqualTo("1500|3000");
       }
-    }
-  }
-
-  /** Answers as PgBouncer does. */
-  private static void refuseStartupParameter(ServerSocket listener) {
-    byte[] fields =
-        "SFATAL\0C08P01\0Munsupported startup parameter: jit\0\0".getBytes(StandardCharsets.UTF_8);
-    try (Socket client = listener.accept()) {
-      var input = new DataInputStream(client.getInputStream());
-      input.skipNBytes(input.readInt() - Integer.BYTES);
-      client
-          .getOutputStream()
-          .write(
-              ByteBuffer.allocate(5 + fields.length)
-                  .put((byte) 'E')
-                  .putInt(4 + fields.length)
-                  .put(fields)
-                  .array());
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
     }
   }
 

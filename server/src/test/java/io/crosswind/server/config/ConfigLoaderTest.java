@@ -41,7 +41,17 @@ class ConfigLoaderTest {
         .containsExactly(new NodeConfig("a", "no", "127.0.0.1", "127.0.0.1", 1, 2, 3, true, null));
     assertThat(config.sources().getFirst().servers().getFirst().url())
         .isEqualTo(
-            new SourceUrl("::1", 5432, "my db", "re@der", "verify-full", null, "prefer", null));
+            new SourceUrl(
+                List.of(new SourceUrl.Host("::1", 5432)),
+                "my db",
+                "re@der",
+                "verify-full",
+                null,
+                "prefer",
+                null,
+                null,
+                null,
+                null));
     assertThat(config.findServer("crm_r1").orElseThrow().maxConnections()).isEqualTo(7);
     assertThat(config.tables().getFirst().partitions().getFirst().values())
         .containsExactly("010", "off");

@@ -21,6 +21,8 @@ import java.util.concurrent.atomic.AtomicReference;
 final class TestProxy implements AutoCloseable {
   private static final String BACKEND_KEY_DATA_HEADER = "K\0\0\0\f";
 
+  private static final String DISCONNECT_CHECK_KEY = "\0client_connection_check_interval\0";
+
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private volatile CompletableFuture<Boolean> responsesAllowed =
       CompletableFuture.completedFuture(true);
@@ -31,6 +33,7 @@ final class TestProxy implements AutoCloseable {
   private volatile boolean holdsDisconnections;
   private volatile List<Integer> serverPorts;
   private volatile boolean replacesBackendKeyData;
+  private volatile boolean invalidatesDisconnectCheck;
   private volatile long bytesPerSecond = Long.MAX_VALUE;
   private final Set<Socket> workerSockets = ConcurrentHashMap.newKeySet();
   private final Set<Socket> droppedSockets = ConcurrentHashMap.newKeySet();
@@ -72,6 +75,11 @@ final class TestProxy implements AutoCloseable {
   /** Gives new connections another process ID than their backend's. */
   void replaceBackendKeyData() {
     replacesBackendKeyData = true;
+  }
+
+  /** Makes the server reject the start-up value of {@code client_connection_check_interval}. */
+  void invalidateDisconnectCheck() {
+    invalidatesDisconnectCheck = true;
   }
 
   /** Applies to each direction of each connection. */
@@ -119,6 +127,9 @@ final class TestProxy implements AutoCloseable {
         String content = new String(buffer, 0, count, ISO_8859_1);
         if (!isResponse && content.contains(" worker\0")) {
           workerSockets.add(from);
+        }
+        if (invalidatesDisconnectCheck && content.contains(DISCONNECT_CHECK_KEY)) {
+          buffer[content.indexOf(DISCONNECT_CHECK_KEY) + DISCONNECT_CHECK_KEY.length()] = 'x';
         }
         if (isResponse) {
           if (replacesBackendKeyData && content.contains(BACKEND_KEY_DATA_HEADER)) {

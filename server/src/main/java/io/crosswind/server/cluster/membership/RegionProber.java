@@ -2,6 +2,7 @@ package io.crosswind.server.cluster.membership;
 
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ServerConfig;
+import io.crosswind.server.config.SourceUrl;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -56,13 +57,19 @@ public final class RegionProber {
 
   /** Blocks. Returns empty if the server accepts no connection in time. */
   static OptionalInt measureHandshakeMillis(ServerConfig server) {
-    InetSocketAddress address = new InetSocketAddress(server.url().host(), server.url().port());
+    return server.url().hosts().stream()
+        .flatMapToInt(host -> measureHandshakeMillis(host).stream())
+        .findFirst();
+  }
+
+  private static OptionalInt measureHandshakeMillis(SourceUrl.Host host) {
+    InetSocketAddress address = new InetSocketAddress(host.name(), host.port());
     try (Socket socket = new Socket()) {
       long startNanos = System.nanoTime();
       socket.connect(address, CONNECT_TIMEOUT_MILLIS);
       return OptionalInt.of((int) TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     } catch (IOException failure) {
-      LOGGER.debug("cannot connect to server {}", server.name(), failure);
+      LOGGER.debug("cannot connect to {}", host, failure);
       return OptionalInt.empty();
     }
   }

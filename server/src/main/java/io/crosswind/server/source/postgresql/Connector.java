@@ -1,6 +1,9 @@
 package io.crosswind.server.source.postgresql;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.net.InetAddresses;
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.config.SecurityConfig;
@@ -9,7 +12,6 @@ import io.crosswind.server.config.SourceUrl;
 import io.crosswind.server.postgres.AuthenticationPolicy;
 import io.crosswind.server.postgres.AuthenticationPolicy.ChannelBinding;
 import io.crosswind.server.postgres.Command;
-import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.ConnectionOptions;
 import io.crosswind.server.postgres.Endpoint;
 import io.crosswind.server.postgres.PostgresConnection;
@@ -24,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * Opens connections to one server with the settings that protect it and fix what SQL means. See
  * journal/source-settings.md.
  *
+ * @param server has one host; see {@link HostSelector}
+ * @param knownAbilities what earlier logins have found
  * @param loginListener receives the state of each new connection, and throws to reject it. If it is
  *     null, a login needs fewer privileges, so that {@code check} can list the missing ones.
  */
@@ -39,6 +44,7 @@ record Connector(
     ServerConfig server,
     SecurityConfig security,
     Function<String, @Nullable String> environment,
+    AtomicReference<Abilities> knownAbilities,
     @Nullable Consumer<LoginState> loginListener) {
   /** How long the server tolerates silence before it ends the connection. */
   static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(15);
@@ -58,6 +64,8 @@ record Connector(
   /** Only the login role may see and end its own sessions, not a group that it acts as. */
   static final String LOGIN_ROLE_SQL = "SET ROLE NONE";
 
+  private static final String DISCONNECT_CHECK_PARAMETER = "client_connection_check_interval";
+  private static final String DIVISION_BY_ZERO_STATE = "22012";
   private static final int MAX_PASSWORD_FILE_BYTE_COUNT = 1 << 16;
   private static final String SILENCE_MILLIS = Long.toString(SILENCE_TIMEOUT.toMillis());
 
@@ -75,8 +83,7 @@ record Connector(
           Map.entry("plan_cache_mode", "force_generic_plan"),
           // A gateway that dies, hangs or is cut off leaves nothing behind.
           Map.entry(
-              "client_connection_check_interval",
-              Long.toString(DISCONNECT_CHECK_INTERVAL.toMillis())),
+              DISCONNECT_CHECK_PARAMETER, Long.toString(DISCONNECT_CHECK_INTERVAL.toMillis())),
           Map.entry("idle_in_transaction_session_timeout", SILENCE_MILLIS),
           Map.entry("tcp_user_timeout", SILENCE_MILLIS),
           Map.entry("tcp_keepalives_idle", "30"),
@@ -84,19 +91,46 @@ record Connector(
           Map.entry("lock_timeout", Long.toString(LOCK_TIMEOUT.toMillis())),
           Map.entry("statement_timeout", Long.toString(STATEMENT_TIMEOUT.toMillis())));
 
-  /** A login trigger may have changed the value, but not the one that a reset restores. */
-  private static final String STARTUP_VALUE_SQL =
-      "SELECT pg_catalog.set_config('plan_cache_mode', NULL, false)";
+  /**
+   * Fails unless the backend has started with this connection's parameters, so that no later
+   * command changes one that a pooler shares. A login trigger may have changed the value, but not
+   * the one that a reset restores.
+   */
+  private static final String DIRECT_CHECK_SQL =
+      "SELECT 1 / (pg_catalog.set_config('plan_cache_mode', NULL, false) = 'force_generic_plan')::int";
+
+  /** Undoes what an earlier client of a pooled backend has left. */
+  private static final List<String> RESET_STATEMENTS =
+      List.of("RESET ALL", "RESET ROLE", "DISCARD TEMP");
+
+  /**
+   * What the path to a server and its platform allow.
+   *
+   * @param isDirect false behind a pooler
+   * @param checksDisconnect whether the server accepts {@code client_connection_check_interval}
+   */
+  record Abilities(boolean isDirect, boolean checksDisconnect) {
+    /** Returns these abilities without the one whose lack has caused {@code error}, if any. */
+    Abilities omitRefused(QueryError error) {
+      return new Abilities(
+          isDirect
+              && !error.sqlState().equals(DIVISION_BY_ZERO_STATE)
+              && !error.message().contains("unsupported startup parameter"),
+          checksDisconnect
+              && !(error.sqlState().equals(SqlState.INVALID_PARAMETER_VALUE)
+                  && error.message().contains(DISCONNECT_CHECK_PARAMETER)));
+    }
+  }
 
   Connector(
       ServerConfig server,
       SecurityConfig security,
       Function<String, @Nullable String> environment) {
-    this(server, security, environment, null);
+    this(server, security, environment, new AtomicReference<>(new Abilities(true, true)), null);
   }
 
   Connector withLoginListener(Consumer<LoginState> listener) {
-    return new Connector(server, security, environment, listener);
+    return new Connector(server, security, environment, knownAbilities, listener);
   }
 
   /** The caller must bound its waits on the connection. */
@@ -120,15 +154,49 @@ record Connector(
             Command.of(LOGIN_ROLE_SQL)));
   }
 
-  /** Logs in, and prepares the connection in one round trip that ends with {@code lastCommands}. */
+  /** Logs in again after each ability that turns out to be missing. */
   private PostgresConnection openConnection(
       String applicationName, String idleTimeoutMillis, List<Command> lastCommands) {
+    while (true) {
+      Abilities abilities = requireNonNull(knownAbilities.get());
+      try {
+        return openConnection(abilities, applicationName, idleTimeoutMillis, lastCommands);
+      } catch (QueryException failure) {
+        Abilities remaining = abilities.omitRefused(failure.getError());
+        if (remaining.equals(abilities)) {
+          throw failure.getError().sqlState().equals(SqlState.UNDEFINED_OBJECT)
+              ? new QueryException(
+                  SqlState.FEATURE_NOT_SUPPORTED,
+                  "PostgreSQL 14 or later is required: " + failure.getMessage())
+              : failure;
+        }
+        knownAbilities.compareAndSet(abilities, remaining);
+      }
+    }
+  }
+
+  /** Logs in, and prepares the connection in one round trip that ends with {@code lastCommands}. */
+  private PostgresConnection openConnection(
+      Abilities abilities,
+      String applicationName,
+      String idleTimeoutMillis,
+      List<Command> lastCommands) {
     Map<String, String> parameters = new HashMap<>(SETTINGS);
     parameters.put("application_name", applicationName);
-    parameters.put("idle_session_timeout", idleTimeoutMillis);
-    PostgresConnection connection = logIn(parameters);
+    // A pinned backend is idle only if its pooler has taken it back, and then it must exit.
+    parameters.put("idle_session_timeout", abilities.isDirect() ? idleTimeoutMillis : "1");
+    if (!abilities.checksDisconnect()) {
+      parameters.remove(DISCONNECT_CHECK_PARAMETER);
+    }
+    PostgresConnection connection =
+        logIn(abilities.isDirect() ? parameters : Map.of("application_name", applicationName));
     List<Command> commands = new ArrayList<>();
-    commands.add(Command.of(STARTUP_VALUE_SQL).withResultListener(Connector::checkStartupValue));
+    if (abilities.isDirect()) {
+      commands.add(Command.of(DIRECT_CHECK_SQL));
+    } else {
+      connection.pinBackend(Duration.ofMillis(Long.parseLong(idleTimeoutMillis)));
+      RESET_STATEMENTS.forEach(sql -> commands.add(Command.of(sql)));
+    }
     commands.add(RoleSettings.createLoginCommand(parameters));
     if (loginListener != null) {
       commands.add(connection.createProcessIdCommand());
@@ -146,20 +214,6 @@ record Connector(
       connection.close();
       throw failure;
     }
-  }
-
-  private static void checkStartupValue(CommandResult result) {
-    if (!result.getFirstRow().getString(0).equals(SETTINGS.get("plan_cache_mode"))) {
-      throw createPoolerError("it ignores start-up parameters");
-    }
-  }
-
-  private static QueryException createPoolerError(String symptom) {
-    return new QueryException(
-        SqlState.FEATURE_NOT_SUPPORTED,
-        ("the URL reaches a connection pooler such as PgBouncer (%s); use the host and port of"
-                + " PostgreSQL itself")
-            .formatted(symptom));
   }
 
   private PostgresConnection logIn(Map<String, String> parameters) {
@@ -183,27 +237,22 @@ record Connector(
             url.allowedAuthMethods());
     var endpoint =
         new Endpoint.Tcp(
-            url.host(),
-            url.port(),
+            getHost().name(),
+            getHost().port(),
             chooseTlsMode(),
             rootCertificate == null || rootCertificate.equals("system")
                 ? null
-                : Path.of(rootCertificate));
-    try {
-      return PostgresConnection.open(
-          new ConnectionOptions(
-              endpoint, url.database(), url.user(), readPassword(), parameters, authentication));
-    } catch (QueryException failure) {
-      if (failure.getError().message().contains("unsupported startup parameter")) {
-        throw createPoolerError(failure.getError().message());
-      }
-      if (failure.getError().sqlState().equals(SqlState.UNDEFINED_OBJECT)) {
-        throw new QueryException(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "PostgreSQL 14 or later is required: " + failure.getMessage());
-      }
-      throw failure;
-    }
+                : Path.of(rootCertificate),
+            url.sslCert() == null || url.sslKey() == null
+                ? null
+                : new Endpoint.ClientCertificate(Path.of(url.sslCert()), Path.of(url.sslKey())));
+    return PostgresConnection.open(
+        new ConnectionOptions(
+            endpoint, url.database(), url.user(), readPassword(), parameters, authentication));
+  }
+
+  private SourceUrl.Host getHost() {
+    return server.url().hosts().getFirst();
   }
 
   private Endpoint.TlsMode chooseTlsMode() {
@@ -211,7 +260,7 @@ record Connector(
     if (mode != null) {
       return Endpoint.TlsMode.valueOf(mode.toUpperCase(Locale.ROOT).replace('-', '_'));
     }
-    String host = server.url().host();
+    String host = getHost().name();
     boolean isLoopback =
         host.equalsIgnoreCase("localhost")
             || (InetAddresses.isInetAddress(host)

@@ -115,6 +115,11 @@ final class ControlConnection {
     var _ = sendCommands(Command.of("COMMIT"));
   }
 
+  /** Returns false if the connection starts transactions that this object does not count. */
+  boolean hasExactTransactionCount() {
+    return !connection.isPinned();
+  }
+
   /** Returns the number of the newest transaction. */
   synchronized long getTransactionCount() {
     return transactionCount;

@@ -17,10 +17,20 @@ record LoginState(
     boolean canShareSnapshots,
     long roleSettingsHash,
     boolean isInRecovery) {
+  /** Whether the role may call the functions of {@link SnapshotExporter}. */
+  static final String EXPORT_PRIVILEGES_SQL =
+      """
+      (SELECT bool_and(has_function_privilege(session_user, signature, 'EXECUTE')
+          AND has_function_privilege(signature, 'EXECUTE'))
+        FROM unnest(ARRAY['pg_export_snapshot()', 'pg_try_advisory_lock(int, int)',
+          'pg_advisory_unlock(int, int)', 'pg_advisory_xact_lock_shared(int, int)']) AS signature)\
+      """;
+
   private static final String SQL =
       """
       SELECT NOT pg_is_in_recovery()
-          AND coalesce(current_setting('old_snapshot_threshold', true), '-1') = '-1',
+          AND coalesce(current_setting('old_snapshot_threshold', true), '-1') = '-1'
+          AND %s,
         hashtextextended(ARRAY(
           SELECT ROW(setdatabase, setrole, setconfig) FROM pg_db_role_setting
           WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
@@ -28,7 +38,8 @@ record LoginState(
           ORDER BY setdatabase, setrole)::text, 0),
         pg_is_in_recovery(),
         (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint, current_setting('port')\
-      """;
+      """
+          .formatted(EXPORT_PRIVILEGES_SQL);
 
   static Command createCommand() {
     return Command.of(SQL).withCaching();

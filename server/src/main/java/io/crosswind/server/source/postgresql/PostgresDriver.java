@@ -4,6 +4,7 @@ import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.config.ServerConfig;
+import io.crosswind.server.config.SourceUrl;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.ServerPing;
 import io.crosswind.server.scheduling.ConnectionBudget;
@@ -11,9 +12,11 @@ import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.ServerSession;
 import io.crosswind.server.source.SourceDriver;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Connects to PostgreSQL sources. */
@@ -23,6 +26,7 @@ public final class PostgresDriver implements SourceDriver {
   private final Function<String, @Nullable String> environment;
   private final Duration idleTimeout;
   private final Duration stallTimeout;
+  private final HostSelector hostSelector = new HostSelector();
   private final Map<String, InstanceHistory> historyByAddress = new ConcurrentHashMap<>();
 
   /** {@code environment} returns the value of a {@code password_env} variable. */
@@ -52,11 +56,12 @@ public final class PostgresDriver implements SourceDriver {
       Ownership ownership,
       ConnectionBudget.Settings budgetSettings,
       SpoolFactory spoolFactory) {
+    Connector connector = createConnector(server, security);
     return PostgresSession.open(
         server,
-        new Connector(server, security, environment),
+        connector,
         historyByAddress.computeIfAbsent(
-            server.url().formatAddress(), _ -> new InstanceHistory(System::nanoTime)),
+            connector.server().url().formatAddress(), _ -> new InstanceHistory(System::nanoTime)),
         new Fence(server.name(), ownership),
         spoolFactory,
         new PoolSizer.Options(ownership.clusterId(), budgetSettings, idleTimeout),
@@ -65,16 +70,25 @@ public final class PostgresDriver implements SourceDriver {
 
   @Override
   public boolean pingServer(ServerConfig server, Duration timeout) {
-    return ServerPing.pingServer(server.url().host(), server.url().port(), timeout);
+    List<SourceUrl.Host> hosts = server.url().hosts();
+    return hosts.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                hosts.size(), host -> ServerPing.pingServer(host.name(), host.port(), timeout)))
+        .anyMatch(Boolean::booleanValue);
   }
 
   @Override
   public <T> T inspectServer(
       ServerConfig server, SecurityConfig security, Function<SchemaReader, T> action) {
     try (PostgresConnection connection =
-        new Connector(server, security, environment).openWorker("crosswind check")) {
+        createConnector(server, security).openWorker("crosswind check")) {
       connection.setReadTimeout(Connector.STATEMENT_TIMEOUT.plus(Connector.ANSWER_TIMEOUT));
       return action.apply(new PostgresSchemaReader(connection, server, new CancellationToken()));
     }
+  }
+
+  private Connector createConnector(ServerConfig server, SecurityConfig security) {
+    return hostSelector.selectHost(server, host -> new Connector(host, security, environment));
   }
 }

@@ -152,7 +152,13 @@ record PostgresSchemaReader(
     int maxConnections =
         Objects.requireNonNullElse(
             server.maxConnections(), ConnectionBudget.DEFAULT_SESSION_CONNECTION_COUNT);
-    return readStrings(Command.of(RoleChecks.WARNINGS, Integer.toString(maxConnections)));
+    List<String> warnings =
+        new ArrayList<>(
+            readStrings(Command.of(RoleChecks.WARNINGS, Integer.toString(maxConnections))));
+    if (connection.isPinned()) {
+      warnings.add(RoleChecks.POOLER_WARNING);
+    }
+    return warnings;
   }
 
   @Override

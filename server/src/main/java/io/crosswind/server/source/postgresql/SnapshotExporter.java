@@ -153,7 +153,7 @@ final class SnapshotExporter {
     String identifier = row.getString(3);
     Matcher matcher = IDENTIFIER_PATTERN.matcher(identifier);
     counters =
-        matcher.matches()
+        matcher.matches() && control.hasExactTransactionCount()
             ? new Counters(
                 matcher.group(1), Long.parseLong(matcher.group(2), 16) - transactionCount)
             : null;

@@ -104,8 +104,6 @@ final class StatementPipeline implements AutoCloseable {
     return List.of(
         Command.of(BEGIN_SQL).withCaching(),
         TableState.createCommand(new TableName("pg_catalog", "pg_am"), TableTraits.STORED),
-        // A null key takes no lock, so it cannot wait for an application's.
-        Command.of(GATE_SQL, null, null).withCaching(),
         Command.of(REPORT_SQL).withCaching(),
         Command.of(DURATION_SQL).withCaching(),
         Command.of(SETTINGS_SQL, "{}", "{}").withCaching(),
