@@ -1041,9 +1041,6 @@ class TemporaryTableTypesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the default calls nextval, whose EXECUTE privilege is revoked",
-      withExceptions = AssertionError.class)
   void serialColumnGeneratesValues() throws SQLException {
     try (Connection connection = node.connect("");
         var statement = connection.createStatement()) {

@@ -54,9 +54,9 @@ public final class BuiltInFunctions {
             + " WHERE oid = ANY ($1::oid[]) AND proname <> 'set_config'",
         ArrayLiterals.encodeStrings(
             refusedNamesByOid.keySet().stream().map(Object::toString).toList()));
-    // A write restores the sequences of its temporary table, and no others exist.
+    // A write restores and advances the sequences of its temporary table, and no others exist.
     server.executeAsOwner(
-        "GRANT EXECUTE ON FUNCTION setval(regclass, bigint, boolean) TO "
+        "GRANT EXECUTE ON FUNCTION setval(regclass, bigint, boolean), nextval(regclass) TO "
             + LocalServer.READER_LOGIN);
   }
 

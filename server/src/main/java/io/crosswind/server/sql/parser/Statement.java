@@ -100,6 +100,13 @@ public sealed interface Statement {
     }
   }
 
+  record DropIndexes(List<RelationName> indexes, boolean mayBeMissing) implements TableWrite {
+    @Override
+    public String command() {
+      return "DROP INDEX";
+    }
+  }
+
   record DropTables(List<RelationName> tables, boolean mayBeMissing) implements TableWrite {
     @Override
     public String command() {

@@ -170,7 +170,10 @@ public final class StatementParser {
           case "rollback", "abort" -> parseEnd(false);
           case "savepoint" -> new Statement.Savepoint(truncateIdentifier(tokens.readIdentifier()));
           case "release" -> new Statement.Release(readSavepointName());
-          default -> SessionFunctionParser.parseSelect(text).orElse(new Statement.Select(text));
+          default ->
+              SelectIntoParser.parseSelectInto(text)
+                  .or(() -> SessionFunctionParser.parseSelect(text))
+                  .orElse(new Statement.Select(text));
         };
     if (!(statement instanceof Statement.WithQuery
         || statement instanceof Statement.CallFunctions

@@ -510,13 +510,17 @@ public final class WriteParser {
 
   private Statement parseDrop() {
     boolean isView = tokens.acceptTokens("view");
-    if (!isView) {
+    boolean isIndex = !isView && tokens.acceptTokens("index");
+    if (!isView && !isIndex) {
       requireTokens("table");
     }
     boolean mayBeMissing = tokens.acceptTokens("if", "exists");
     List<RelationName> names = readNames();
     boolean isCascade = !tokens.acceptTokens("restrict") && tokens.acceptTokens("cascade");
     tokens.expectEnd();
+    if (isIndex) {
+      return new Statement.DropIndexes(names, mayBeMissing);
+    }
     return isView
         ? new Statement.DropViews(names, mayBeMissing, isCascade)
         : new Statement.DropTables(names, mayBeMissing);
@@ -541,7 +545,7 @@ public final class WriteParser {
   }
 
   /** A third part is the database, of which there is only one. */
-  private static RelationName toName(List<String> parts) {
+  static RelationName toName(List<String> parts) {
     return new RelationName(parts.size() > 1 ? parts.get(parts.size() - 2) : "", parts.getLast());
   }
 

@@ -121,6 +121,7 @@ final class TableWriter {
       case Statement.TruncateTables truncate -> truncateTables(truncate);
       case Statement.ChangeTable change -> changeTable(change, List.of(portal)).getFirst();
       case Statement.CopyFrom copy -> copyRows(copy, portal, copySource);
+      case Statement.DropIndexes drop -> dropIndexes(drop);
       case Statement.DropTables drop -> dropTables(drop);
       case Statement.DiscardTables discard -> {
         transaction.changeTables(TemporaryTables.EMPTY);
@@ -442,6 +443,25 @@ final class TableWriter {
       } else {
         transaction.changeTables(
             transaction.getTables().withTable(getTable(name, drop).name(), null));
+      }
+    }
+    return drop.command();
+  }
+
+  private String dropIndexes(Statement.DropIndexes drop) {
+    for (Statement.RelationName name : drop.indexes()) {
+      TemporaryTable table = transaction.getTables().findIndexedTable(name).orElse(null);
+      if (table != null) {
+        String sql = "DROP INDEX pg_temp." + SqlText.quoteIdentifier(name.name());
+        changeDefinition(table, new SqlFragment(sql, 0), table.name(), null);
+      } else if (drop.mayBeMissing()) {
+        notices.accept(
+            new Notice(
+                "NOTICE",
+                SqlState.SUCCESSFUL_COMPLETION,
+                "index \"%s\" does not exist, skipping".formatted(name.name())));
+      } else {
+        throw WriteParser.createReadOnlyError(drop.command());
       }
     }
     return drop.command();

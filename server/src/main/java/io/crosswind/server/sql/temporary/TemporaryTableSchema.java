@@ -38,6 +38,7 @@ public record TemporaryTableSchema(
     List<String> constraintStatements,
     List<String> generatedColumns,
     List<String> sequences,
+    List<String> indexNames,
     boolean hasUniqueKey) {
   private static final String COLUMNS_SQL =
       """
@@ -84,10 +85,14 @@ public record TemporaryTableSchema(
       ORDER BY 2\
       """;
 
+  private static final String INDEXES_SQL =
+      "SELECT relname FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = to_regclass($1)";
+
   static TemporaryTableSchema createUndefined(String name) {
     return new TemporaryTableSchema(
         new QueryContext.TableDefinition(
             name, List.of(), List.of(), List.of(), Map.of(), Map.of(), List.of()),
+        List.of(),
         List.of(),
         List.of(),
         List.of(),
@@ -101,7 +106,7 @@ public record TemporaryTableSchema(
     String table = TemporaryTable.formatSqlName(name);
     List<CommandResult> results =
         pipeline.executePipeline(
-            Stream.of(COLUMNS_SQL, SEQUENCES_SQL, CONSTRAINTS_SQL)
+            Stream.of(COLUMNS_SQL, SEQUENCES_SQL, CONSTRAINTS_SQL, INDEXES_SQL)
                 .map(sql -> Command.of(sql, table))
                 .toList());
     List<CommandResult.Row> columns = results.get(0).getRows();
@@ -144,6 +149,7 @@ public record TemporaryTableSchema(
             .toList(),
         listFlaggedColumns(columns, 3),
         listValues(sequences, 0),
+        listValues(results.get(3).getRows(), 0),
         columns.getFirst().getBoolean(5));
   }
 
@@ -166,6 +172,7 @@ public record TemporaryTableSchema(
         constraintStatements,
         generatedColumns,
         sequences,
+        indexNames,
         hasUniqueKey);
   }
 

@@ -27,6 +27,14 @@ public record TemporaryTables(Map<String, TemporaryTable> tablesByName) {
         .filter(_ -> name.schema().isEmpty() || name.schema().equals(SCHEMA));
   }
 
+  /** Returns the table that has the index {@code name}. */
+  public Optional<TemporaryTable> findIndexedTable(Statement.RelationName name) {
+    return tablesByName.values().stream()
+        .filter(table -> table.schema().indexNames().contains(name.name()))
+        .filter(_ -> name.schema().isEmpty() || name.schema().equals(SCHEMA))
+        .findFirst();
+  }
+
   /** Returns a copy with {@code name} changed, or removed if {@code table} is null. */
   public TemporaryTables withTable(String name, @Nullable TemporaryTable table) {
     Map<String, TemporaryTable> tables = new HashMap<>(tablesByName);

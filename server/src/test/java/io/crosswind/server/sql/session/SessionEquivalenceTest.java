@@ -219,8 +219,6 @@ class SessionEquivalenceTest {
         CREATE TEMP TABLE t (a int, b int DEFAULT 7)
         WITH w AS (SELECT 1) INSERT INTO t TABLE w
         INSERT INTO t VALUES ((SELECT 1), DEFAULT)
-        CREATE INDEX t_a ON t (a)
-        DROP INDEX t_a
         CREATE TEMP TABLE copied (LIKE orders INCLUDING ALL)
         """);
   }

@@ -108,6 +108,40 @@ CREATE TEMP TABLE t AS TABLE staff
 SELECT name FROM t ORDER BY name
 INSERT INTO t VALUES (-1) -- 23514
 
+-- SELECT INTO creates a temporary table.
+SELECT id AS into, name INTO TEMP "#top" FROM customers ORDER BY id LIMIT 2
+SELECT * FROM "#top" ORDER BY 1
+WITH one AS (SELECT 1 AS n) SELECT n INTO LOCAL TEMPORARY TABLE pg_temp.united FROM one UNION ALL SELECT 2
+SELECT * FROM united ORDER BY n
+SELECT 'into' AS word INTO TEMP constant
+TABLE constant
+SELECT 1 AS n INTO TEMP constant -- 42P07
+SELECT missing INTO TEMP failed FROM customers -- 42703
+
+-- Serial columns continue, also after a failure and a rollback.
+CREATE TEMP TABLE t (id serial PRIMARY KEY, big bigserial, n int CHECK (n > 0))
+INSERT INTO t (n) VALUES (1), (2)
+INSERT INTO t (n) VALUES (0) -- 23514
+BEGIN; INSERT INTO t (n) VALUES (3); ROLLBACK
+INSERT INTO t (n) SELECT id FROM customers WHERE id = 1
+ALTER TABLE t RENAME TO renamed
+INSERT INTO renamed (n) VALUES (4)
+SELECT * FROM renamed ORDER BY id
+TRUNCATE renamed RESTART IDENTITY
+INSERT INTO renamed (n) VALUES (5)
+TABLE renamed
+
+-- A dropped index no longer constrains its table.
+CREATE TEMP TABLE t (a int, b int PRIMARY KEY)
+CREATE UNIQUE INDEX "T a" ON t (a)
+INSERT INTO t VALUES (1, 1)
+BEGIN; DROP INDEX "T a"; ROLLBACK
+INSERT INTO t VALUES (1, 2) -- 23505
+DROP INDEX IF EXISTS missing, pg_temp."T a"
+INSERT INTO t VALUES (1, 2)
+DROP INDEX t_pkey -- 2BP01
+SELECT * FROM t ORDER BY b
+
 -- Identity columns continue, and generated columns survive other writes.
 CREATE TEMP TABLE t (id int GENERATED ALWAYS AS IDENTITY (START 5) PRIMARY KEY, net int, gross int GENERATED ALWAYS AS (net * 2) STORED, s serial)
 INSERT INTO t (net, s) VALUES (1, 0), (2, 0)
