@@ -77,6 +77,9 @@ Each file records one design decision: the problem, the options with their numbe
 - [Slots, and several statements on one connection](source-pipelining.md)
 - [One scan schedule for each server](source-scan-schedule.md)
 - [Which server a connection has reached](source-server-instance.md)
+- [Choosing among a URL's hosts](source-host-lists.md)
+- [Sources behind a pooler](source-poolers.md)
+- [Source groups, and members that differ](source-groups.md)
 - [A source's settings](source-settings.md)
 - [One snapshot for each source, at no extra round trip](source-snapshots.md)
 - [Splitting key lookups over connections](source-splitting.md)
