@@ -50,6 +50,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Execution: when to switch, and to what](execution-plan-switches.md)
 - [Range partitions and hot keys](execution-ranges-and-hot-keys.md)
 - [Execution: when a running plan is reviewed](execution-review-triggers.md)
+- [Running equal queries once](execution-shared-queries.md)
 - [Execution: one mechanism for switches, retries and chunks](execution-stage-identity.md)
 - [Plan switches under the text planner](execution-switch-measurements.md)
 - [One rule for switching](execution-switch-rule.md)

@@ -48,11 +48,14 @@ public final class ClockBinder {
 
   /** Binds the clock of a query that runs without a plan, and keeps its parameters. */
   public static Relation bindQuery(Relation query, VariableAllocator allocator, QueryClock clock) {
-    var binder = new ClockBinder(clock);
+    return new ClockBinder(clock).bindRelation(query, allocator);
+  }
+
+  Relation bindRelation(Relation query, VariableAllocator allocator) {
     return RelativeTimeLiterals.rewriteCasts(
-        Relations.rewriteScalars(query, binder::bindCall),
+        Relations.rewriteScalars(query, this::bindCall),
         allocator,
-        binder::readClock,
+        this::readClock,
         /* canBindStoredText= */ true);
   }
 

@@ -118,6 +118,12 @@ public final class AdmissionController {
     return reserveQuery(user, plan, /* isStored= */ false, /* linkWaitSeconds= */ 0);
   }
 
+  /** Counts a query whose work another reservation has charged. */
+  public Reservation countQuery(String user) {
+    return new Reservation(
+        telemetry, usageTracker, user, /* isStored= */ false, /* linkWaitSeconds= */ 0);
+  }
+
   private Reservation reserveQuery(
       String user, Plan plan, boolean isStored, double linkWaitSeconds) {
     var reservation = new Reservation(telemetry, usageTracker, user, isStored, linkWaitSeconds);

@@ -21,5 +21,8 @@ public enum LoadBalancingPolicy {
   /** Queries that were queued when a snapshot was exported all read it. */
   SHARED_SNAPSHOTS,
   /** Queued statements that scan one table for different keys share that scan. */
-  MERGED_SCANS
+  MERGED_SCANS,
+
+  /** Equal queries of one coordinator that arrive together share one execution. */
+  SHARED_QUERIES
 }

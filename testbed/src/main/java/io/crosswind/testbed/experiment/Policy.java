@@ -17,7 +17,7 @@ enum Policy {
       "All but merged scans", "live_backlog random_ties drain_rate late_binding shared_snapshots"),
   ALL(
       "All policies",
-      "live_backlog random_ties drain_rate late_binding shared_snapshots merged_scans");
+      "live_backlog random_ties drain_rate late_binding shared_snapshots merged_scans shared_queries");
 
   private final String title;
   private final String policyNames;

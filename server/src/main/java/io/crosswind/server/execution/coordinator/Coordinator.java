@@ -42,6 +42,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
       new SlowStart(Math.max(2, Runtime.getRuntime().availableProcessors()));
   private final LinkBacklogReporter linkReporter;
   private final ReportRouter reportRouter;
+  private final QueryGroups groups;
   private final QueryDirectory directory;
   private final SupersessionMonitor supersessionMonitor;
   private final RequestBuilder requestBuilder;
@@ -56,6 +57,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
     linkReporter =
         new LinkBacklogReporter(services.exchange(), services.membership(), services.admission());
     reportRouter = new ReportRouter(services.exchange());
+    groups = new QueryGroups(services, reportRouter);
     this.directory = directory;
     supersessionMonitor = new SupersessionMonitor(services, directory);
     QueryHandover.watchDisk(directory, services);
@@ -142,7 +144,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
       }
     }
     PlannedQuery query = PlannedQuery.planQuery(request, Instant.now(), services, cancellation);
-    QueryEstimate estimate = estimateQuery(query, false, 0);
+    QueryEstimate estimate = estimateQuery(query, false, 0, 0);
     String localNode = services.membership().getLocalNode();
     StageGraph graph = new StageGraph(localNode);
     graph.adoptPlan(query.plan(), query.prediction());
@@ -224,6 +226,21 @@ public final class Coordinator implements QueryService, AutoCloseable {
       @Nullable String idempotencyKey,
       CancellationToken cancellation) {
     Instant now = Instant.ofEpochMilli(System.currentTimeMillis());
+    checkAvailability();
+    GroupMember member =
+        groups.joinGroup(
+            request, now, cancellation, () -> admitWork(request, now, isStored, cancellation));
+    try {
+      return saveSubmission(member, now, isStored, idempotencyKey);
+    } catch (RuntimeException | Error failure) {
+      member.close(GroupMember.Ending.DISCARDED);
+      throw failure;
+    }
+  }
+
+  /** Plans and admits the work of a new group. */
+  private QueryGroup.Work admitWork(
+      QueryRequest request, Instant now, boolean isStored, CancellationToken cancellation) {
     PlannedQuery query = planSubmission(request, now, cancellation);
     SlowStart.Permit permit =
         request.options().isPlanForced()
@@ -232,23 +249,29 @@ public final class Coordinator implements QueryService, AutoCloseable {
                 .requestPermit(
                     query.plan(), () -> Fingerprints.hashRelation(request.query().relation()))
                 .orElse(null);
-    if (permit == null) {
-      return admitSubmission(query, now, isStored, idempotencyKey);
-    }
-    Submission submission = null;
     try {
-      if (!permit.getGrant().isDone()) {
+      if (permit != null && !permit.getGrant().isDone()) {
         awaitPermit(permit, request, cancellation);
+        checkAvailability();
         query = planSubmission(request, now, cancellation);
         permit.endSlowStartIfWaiting();
       }
-      submission = admitSubmission(query, now, isStored, idempotencyKey);
-      var _ = submission.attempt().requireLearning().thenAccept(permit::release);
-      return submission;
-    } finally {
-      if (submission == null) {
+      return new QueryGroup.Work(
+          query, admitPlan(query, isStored), AdoptableStages.NONE, 0, permit);
+    } catch (RuntimeException | Error failure) {
+      if (permit != null) {
         permit.release(/* hasSucceeded= */ false);
       }
+      throw failure;
+    }
+  }
+
+  private Reservation admitPlan(PlannedQuery query, boolean isStored) {
+    checkEstimate(query, isStored);
+    try {
+      return services.admission().admitQuery(query.request().user(), query.plan(), isStored);
+    } catch (QueryException failure) {
+      throw countRefusal(failure);
     }
   }
 
@@ -272,16 +295,19 @@ public final class Coordinator implements QueryService, AutoCloseable {
     }
   }
 
+  private void checkAvailability() {
+    findUnavailabilityReason()
+        .ifPresent(reason -> {
+          throw countRefusal(
+              new QueryException(
+                  QueryError.ofRefusal(
+                      SqlState.CANNOT_CONNECT_NOW, reason, UNAVAILABLE_RETRY_MILLIS)));
+        });
+  }
+
   private PlannedQuery planSubmission(
       QueryRequest request, Instant now, CancellationToken cancellation) {
     try {
-      findUnavailabilityReason()
-          .ifPresent(reason -> {
-            throw new QueryException(
-                QueryError.ofRefusal(
-                    SqlState.CANNOT_CONNECT_NOW, reason, UNAVAILABLE_RETRY_MILLIS));
-          });
-
       return PlannedQuery.planWhenReachable(() ->
           services
               .admission()
@@ -293,19 +319,22 @@ public final class Coordinator implements QueryService, AutoCloseable {
     }
   }
 
-  private Submission admitSubmission(
-      PlannedQuery query, Instant now, boolean isStored, @Nullable String idempotencyKey) {
+  private Submission saveSubmission(
+      GroupMember member, Instant now, boolean isStored, @Nullable String idempotencyKey) {
+    PlannedQuery query = member.getQuery();
     QueryRequest request = query.request();
     List<PinnedTable> pinnedTables;
-    Reservation reservation;
     try {
-      checkEstimate(query, isStored);
       pinnedTables = isStored ? services.catalogService().pinTables(request.query()) : List.of();
-      reservation = services.admission().admitQuery(request.user(), query.plan(), isStored);
     } catch (QueryException failure) {
       throw countRefusal(failure);
     }
-    QueryEstimate estimate = estimateQuery(query, isStored, reservation.getLinkWaitSeconds());
+    QueryEstimate estimate =
+        estimateQuery(
+            query,
+            isStored,
+            member.getGroup().getWork().join().reservation().getLinkWaitSeconds(),
+            member.getStartDelaySeconds());
 
     QueryReport report =
         new QueryReport(
@@ -331,10 +360,14 @@ public final class Coordinator implements QueryService, AutoCloseable {
     try {
       request.submitter().auditor().accept(report.id());
     } catch (QueryException refusal) {
-      reservation.close();
       throw countRefusal(refusal);
     }
-    services.telemetry().recordStart(estimate);
+    // The calibration of estimates counts executions, not their members.
+    if (member.isFirst()) {
+      services.telemetry().recordStart(estimate);
+    } else {
+      QueryMetrics.recordSharedQuery();
+    }
     var saved =
         new SavedQuery(
             report,
@@ -359,17 +392,20 @@ public final class Coordinator implements QueryService, AutoCloseable {
     var _ =
         save.thenRun(
             () -> services.telemetry().recordCommit((System.nanoTime() - saveStartNanos) / 1e9));
-    QueryAttempt attempt =
-        startAttempt(report, isStored, mark, query, reservation, AdoptableStages.NONE);
+    QueryAttempt attempt = startAttempt(report, isStored, mark, member);
     var _ =
         attempt
             .getPublication()
             .thenAccept(finalReport -> {
-              if (finalReport.state() == QueryState.SUCCEEDED
+              if (member.isFirst()
+                  && finalReport.state() == QueryState.SUCCEEDED
                   && finalReport.actualMs() != null
                   && !attempt.hasClientPaused()
                   && !request.options().isPlanForced()) {
-                services.telemetry().recordQuery(estimate, finalReport.actualMs() / 1e3);
+                services
+                    .telemetry()
+                    .recordQuery(
+                        estimate, finalReport.actualMs() / 1e3 + member.getEarlyStartSeconds());
               }
             });
     return new Submission(attempt, save);
@@ -378,35 +414,26 @@ public final class Coordinator implements QueryService, AutoCloseable {
   /** A cancellation during the takeover's planning has found no attempt, and is only in the log. */
   private QueryAttempt startTakeover(
       QueryReport report, PlannedQuery query, Reservation reservation, AdoptableStages adoptable) {
-    QueryAttempt attempt =
-        startAttempt(report, true, FinishingMark.ABSENT, query, reservation, adoptable);
+    GroupMember member =
+        groups.rejoinGroup(
+            new QueryGroup.Work(query, reservation, adoptable, report.attempt() - 1, null),
+            Instant.ofEpochMilli(report.submittedEpochMs()));
+    QueryAttempt attempt = startAttempt(report, true, FinishingMark.ABSENT, member);
     supersessionMonitor.startCheck(attempt);
     return attempt;
   }
 
   private QueryAttempt startAttempt(
-      QueryReport savedReport,
-      boolean isStored,
-      FinishingMark savedMark,
-      PlannedQuery query,
-      Reservation reservation,
-      AdoptableStages adoptable) {
+      QueryReport savedReport, boolean isStored, FinishingMark savedMark, GroupMember member) {
     QueryAttempt attempt =
         new QueryAttempt(
-            savedReport,
-            isStored,
-            savedMark,
-            query,
-            reservation,
-            services,
-            reportRouter,
-            requestBuilder);
+            savedReport, isStored, savedMark, member, services, groups, requestBuilder);
     directory.addAttempt(attempt);
     if (mayLoseLog()) {
       attempt.revokeFinishingMark();
     }
     try {
-      attempt.start(adoptable);
+      attempt.start();
     } catch (RuntimeException failure) {
       attempt.fail(QueryError.fromThrowable(failure));
     }
@@ -439,7 +466,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
   private void checkEstimate(PlannedQuery query, boolean isStored) {
     long maxMillis = services.config().get().limits().maxEstimateMs();
     long estimatedMillis =
-        maxMillis == 0 ? 0 : toMillis(estimateQuery(query, isStored, 0).seconds());
+        maxMillis == 0 ? 0 : toMillis(estimateQuery(query, isStored, 0, 0).seconds());
     if (estimatedMillis > maxMillis) {
       var refusal =
           QueryError.of(
@@ -452,13 +479,13 @@ public final class Coordinator implements QueryService, AutoCloseable {
   }
 
   private QueryEstimate estimateQuery(
-      PlannedQuery query, boolean isStored, double linkWaitSeconds) {
+      PlannedQuery query, boolean isStored, double linkWaitSeconds, double startDelaySeconds) {
     return services
         .telemetry()
         .estimateQuery(
             query.plan(),
             DeliveryTime.extendPrediction(query, isStored, linkWaitSeconds, services),
-            (System.nanoTime() - query.request().receivedNanos()) / 1e9,
+            (System.nanoTime() - query.request().receivedNanos()) / 1e9 + startDelaySeconds,
             isStored);
   }
 

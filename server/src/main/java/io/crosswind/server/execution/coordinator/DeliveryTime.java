@@ -31,18 +31,21 @@ final class DeliveryTime {
         prediction.stages());
   }
 
+  static double predictResultBytes(Plan plan) {
+    return plan.stages().stream()
+        .filter(stage -> plan.result().producerIds().contains(stage.id()))
+        .mapToDouble(stage ->
+            stage.work().expected().byteCount()
+                * plan.result().projection().estimateByteFraction(stage.columnCount()))
+        .sum();
+  }
+
   /**
    * Returns the time for which the second copy of a stored result occupies the link to the nearest
    * node, preferably of another region.
    */
   static double predictCopySeconds(Plan plan, CostModel costModel) {
-    double byteCount =
-        plan.stages().stream()
-            .filter(stage -> plan.result().producerIds().contains(stage.id()))
-            .mapToDouble(stage ->
-                stage.work().expected().byteCount()
-                    * plan.result().projection().estimateByteFraction(stage.columnCount()))
-            .sum();
+    double byteCount = predictResultBytes(plan);
     String coordinator = costModel.getCoordinatorNode();
     return costModel.listNodes().stream()
         .filter(node -> !node.equals(coordinator))

@@ -8,10 +8,12 @@ import io.crosswind.planner.plan.Site;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.balancing.RebindOffer;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.execution.stream.StreamStatus;
 import io.crosswind.server.execution.worker.Assignment;
 import io.crosswind.server.execution.worker.WorkerReport;
 import io.crosswind.server.query.SnapshotReport;
+import io.crosswind.server.query.SwitchReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +53,7 @@ final class Execution {
   private final RouteChanges routeChanges;
   private volatile CancellationToken cancellation = new CancellationToken();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> planCompletion = new CompletableFuture<>();
   private boolean isStopped;
   private long stopNanos;
   private Map<Site, SnapshotReport> finalSnapshots = Map.of();
@@ -68,6 +71,7 @@ final class Execution {
     this.reservation = reservation;
     this.services = services;
     this.reportRouter = reportRouter;
+    var _ = termination.thenRun(() -> planCompletion.complete(true));
     graph = new StageGraph(services.membership().getLocalNode());
     dispatcher =
         new Dispatcher(
@@ -124,8 +128,8 @@ final class Execution {
   }
 
   /** Blocks while a failure awaits its retry, which is possible only until a row has left. */
-  synchronized void awaitRecovery() {
-    while (recovery.hasPendingFailure() && !isStopped) {
+  synchronized void awaitRecovery(CancellationToken readerCancellation) {
+    while (recovery.hasPendingFailure() && !isStopped && !readerCancellation.isCancelled()) {
       try {
         wait(TICK.toMillis());
       } catch (InterruptedException _) {
@@ -154,6 +158,17 @@ final class Execution {
     return termination;
   }
 
+  /** Completes once every stage of the plan has been reported as ended, or with the execution. */
+  CompletableFuture<?> getPlanCompletion() {
+    return planCompletion;
+  }
+
+  /** Like {@link #finish}, for a reader that leaves the workers to other readers. */
+  CompletableFuture<?> awaitPlanReports() {
+    return Timeouts.completeOnTimeout(
+        planCompletion.copy(), false, Duration.ofNanos(FINAL_REPORT_TIMEOUT_NANOS));
+  }
+
   synchronized void fail(QueryError error) {
     cancellation.cancel(error);
     runningPlan.getResultView().cancellation().cancel(error);
@@ -161,10 +176,12 @@ final class Execution {
     termination.complete(null);
   }
 
-  /** Stops without releasing the workers. */
-  synchronized void abandon() {
-    reportRouter.abandonExecution(id);
-    isStopped = true;
+  /** Stops without releasing the workers, if a later attempt may adopt their stages. */
+  synchronized void abandonIfStored() {
+    if (isStored) {
+      reportRouter.abandonExecution(id);
+      isStopped = true;
+    }
   }
 
   /** Returns the source whose schema no longer matches the catalog, if that ended the execution. */
@@ -179,13 +196,27 @@ final class Execution {
             !entry.isFinished() && services.membership().isDraining(entry.stage.site().node()));
   }
 
-  synchronized ExecutionSummary summarize() {
+  /**
+   * Times count from a reader's {@code submittedNanos}. If it {@code hasLeft}, the unfinished
+   * stages appear as cancelled.
+   */
+  synchronized ExecutionSummary summarize(long submittedNanos, boolean hasLeft) {
+    double offsetMillis = (submittedNanos - query.request().receivedNanos()) / 1e6;
     return ExecutionSummary.create(
         graph,
         isStopped ? finalSnapshots : services.worker().getSnapshots(id),
-        runningPlan.listSwitches(),
-        query.request().receivedNanos(),
-        isStopped);
+        runningPlan.listSwitches().stream()
+            .map(each ->
+                new SwitchReport(
+                    each.atMs() - offsetMillis,
+                    each.reason(),
+                    each.keptStages(),
+                    each.abandonedStages(),
+                    each.predictedGainMs(),
+                    each.kind()))
+            .toList(),
+        submittedNanos,
+        isStopped || hasLeft);
   }
 
   /** To be called once, after the last reports. */
@@ -241,6 +272,9 @@ final class Execution {
         }
         if (!recovery.hasPendingFailure()) {
           runningPlan.cancelUnneededStages();
+          if (!reports.isEmpty() && graph.isPlanReported()) {
+            planCompletion.complete(true);
+          }
         }
       } else if (graph.isPlanReported()
           || System.nanoTime() - stopNanos > FINAL_REPORT_TIMEOUT_NANOS) {

@@ -49,7 +49,8 @@ final class OutcomePublisher {
       Supplier<QueryReport> reportSupplier,
       CompletableFuture<?> lastReports,
       List<String> resultNodes,
-      @Nullable ResultPage inlineResult) {
+      @Nullable ResultPage inlineResult,
+      double workShare) {
     boolean isComplete =
         Timeouts.completeOnTimeout(lastReports.thenApply(_ -> true), false, REPORT_TIMEOUT).join();
     QueryReport firstReport = reportSupplier.get();
@@ -60,7 +61,7 @@ final class OutcomePublisher {
     // A late report may add a switch, but only statistics can be appended in the log.
     QueryReport report =
         isComplete ? firstReport : firstReport.withStatistics(reportSupplier.get());
-    QueryMetrics.recordOutcome(report);
+    QueryMetrics.recordOutcome(report, workShare);
     var _ =
         acceptance
             .thenAccept(_ -> publication.complete(report))

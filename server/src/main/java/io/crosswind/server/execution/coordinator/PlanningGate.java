@@ -63,12 +63,18 @@ final class PlanningGate {
       long maxQueueMillis,
       CancellationToken cancellation,
       Supplier<T> search) {
+    return EXECUTOR.runTask(
+        request.user(), maxQueueMillis, getRemainingMillis(request), cancellation, search);
+  }
+
+  /** Returns what is left of {@code statement_timeout}, or 0 for none. Throws if it has passed. */
+  static long getRemainingMillis(ClientQuery request) {
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.receivedNanos());
     long timeoutMillis = request.timeoutMillis() > 0 ? request.timeoutMillis() - elapsedMillis : 0;
     if (request.timeoutMillis() > 0 && timeoutMillis <= 0) {
       throw new QueryException(QueryAttempt.TIMED_OUT);
     }
-    return EXECUTOR.runTask(request.user(), maxQueueMillis, timeoutMillis, cancellation, search);
+    return timeoutMillis;
   }
 
   /**

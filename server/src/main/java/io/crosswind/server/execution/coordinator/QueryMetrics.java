@@ -46,7 +46,12 @@ final class QueryMetrics {
     PLANNING_TIME.record(elapsedNanos, TimeUnit.NANOSECONDS);
   }
 
-  static void recordOutcome(QueryReport report) {
+  static void recordSharedQuery() {
+    Metrics.counter("crosswind.shared.queries").increment();
+  }
+
+  /** {@code workShare} is the query's fraction of its stages, which other queries may share. */
+  static void recordOutcome(QueryReport report, double workShare) {
     String state = report.state().name().toLowerCase(Locale.ROOT);
     long actualMillis = Math.max(1, Objects.requireNonNullElse(report.actualMs(), 0L));
     Metrics.counter("crosswind.queries", "state", state).increment();
@@ -58,8 +63,8 @@ final class QueryMetrics {
       Metrics.counter("crosswind.plan.switch.kinds", "kind", kind).increment();
     }
     if (report.state() == QueryState.SUCCEEDED) {
-      recordWork(report, true);
-      recordWork(report, false);
+      recordWork(report, true, workShare);
+      recordWork(report, false, workShare);
       LATENCY.record(actualMillis, TimeUnit.MILLISECONDS);
       ESTIMATE_ERROR.record(Math.abs(report.estimatedMs() - actualMillis) / (double) actualMillis);
     }
@@ -76,13 +81,13 @@ final class QueryMetrics {
   }
 
   /** Stages whose finished rows a later plan did not need count as abandoned too. */
-  private static void recordWork(QueryReport report, boolean isInFinalPlan) {
+  private static void recordWork(QueryReport report, boolean isInFinalPlan, double workShare) {
     double byteCount = 0;
     double sourceMillis = 0;
     for (StageReport stage : report.stages()) {
       if (stage.isInFinalPlan() == isInFinalPlan) {
-        byteCount += (double) stage.bytes();
-        sourceMillis += stage.computeSourceServerMillis();
+        byteCount += workShare * (double) stage.bytes();
+        sourceMillis += workShare * stage.computeSourceServerMillis();
       }
     }
     String use = isInFinalPlan ? "used" : "abandoned";

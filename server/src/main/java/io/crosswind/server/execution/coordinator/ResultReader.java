@@ -11,6 +11,7 @@ import io.crosswind.server.execution.worker.Worker;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -29,6 +30,7 @@ final class ResultReader implements BatchSource {
   private final Execution execution;
   private final Worker worker;
   private final CancellationToken readerCancellation;
+  private final CancellationToken queryCancellation;
   private final boolean isPrinted;
   private @Nullable BatchSource source;
 
@@ -37,10 +39,17 @@ final class ResultReader implements BatchSource {
 
   /** If {@code isPrinted}, the rows are converted to text; see {@link ResultDecoder}. */
   ResultReader(Execution execution, Worker worker, boolean isPrinted) {
+    this(execution, worker, isPrinted, new CancellationToken());
+  }
+
+  /** {@code queryCancellation} stops this reader, and no other of the execution. */
+  ResultReader(
+      Execution execution, Worker worker, boolean isPrinted, CancellationToken queryCancellation) {
+    this.queryCancellation = queryCancellation;
     this.isPrinted = isPrinted;
     this.execution = execution;
     this.worker = worker;
-    readerCancellation = execution.getCancellation();
+    readerCancellation = addQueryCancellation(execution.getCancellation());
   }
 
   @Override
@@ -58,14 +67,14 @@ final class ResultReader implements BatchSource {
   }
 
   private @Nullable BatchSource tryOpenResult(ResultView view) {
-    Prefix prefix = readPrefix(view.streamIds(), view.cancellation());
+    Prefix prefix = readPrefix(view.streamIds(), addQueryCancellation(view.cancellation()));
     List<Integer> indexes = IntStream.range(0, view.streamIds().size()).boxed().toList();
     if (prefix.isWhole()) {
       return execution.pinStreams(view, indexes, readerCancellation)
           ? new ResultDecoder(prefix.morsels()::poll, isPrinted, new CancellationToken())
           : null;
     }
-    execution.awaitRecovery();
+    execution.awaitRecovery(readerCancellation);
     if (!execution.pinStreams(view, List.of(), readerCancellation)) {
       return null;
     }
@@ -83,10 +92,19 @@ final class ResultReader implements BatchSource {
 
   private @Nullable Spool tryPinStream(ResultView view, int index) {
     List<Integer> streamIds = List.of(view.streamIds().get(index));
-    var _ = readPrefix(streamIds, view.cancellation());
+    var _ = readPrefix(streamIds, addQueryCancellation(view.cancellation()));
     return execution.pinStreams(view, List.of(index), readerCancellation)
         ? worker.getSpools(execution.getId(), streamIds, readerCancellation).getFirst()
         : null;
+  }
+
+  /** Returns a token that fires with {@code token} or with the query's. */
+  private CancellationToken addQueryCancellation(CancellationToken token) {
+    var either = new CancellationToken();
+    for (CancellationToken parent : List.of(queryCancellation, token)) {
+      var _ = parent.onCancel(() -> either.cancel(Objects.requireNonNull(parent.getReason())));
+    }
+    return either;
   }
 
   private Prefix readPrefix(List<Integer> streamIds, CancellationToken cancellation) {

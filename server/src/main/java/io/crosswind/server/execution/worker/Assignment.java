@@ -60,6 +60,12 @@ public record Assignment(
           storedAttempt > 1);
     }
 
+    /** Returns the context of several queries, whose stages none of them may adopt. */
+    public QueryContext toShared(long maxTimeoutMillis) {
+      return new QueryContext(
+          queryId, user, settings, maxTimeoutMillis, 0, assumedConditions, hasLostNode);
+    }
+
     public QueryContext withLostNode() {
       return new QueryContext(
           queryId, user, settings, timeoutMillis, storedAttempt, assumedConditions, true);

@@ -70,7 +70,11 @@ class OutcomePublisherTest {
       var publisher = new OutcomePublisher(log);
       Thread.startVirtualThread(() ->
           publisher.publishOutcome(
-              () -> lastReports.isDone() ? withLateSwitch : partial, lastReports, List.of(), null));
+              () -> lastReports.isDone() ? withLateSwitch : partial,
+              lastReports,
+              List.of(),
+              null,
+              1));
 
       assertThat(publisher.getAcceptance().get(60, TimeUnit.SECONDS)).isTrue();
       assertThat(publisher.getPublication()).isNotDone();

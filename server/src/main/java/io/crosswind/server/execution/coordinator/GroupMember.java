@@ -1,0 +1,150 @@
+package io.crosswind.server.execution.coordinator;
+
+import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.server.admission.Reservation;
+import io.crosswind.server.batch.BatchSource;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.query.QueryRequest;
+import io.crosswind.server.query.SnapshotReport;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One query's view of its {@link QueryGroup}. Nothing that it does stops the execution while
+ * another member reads. Thread-safe.
+ */
+final class GroupMember {
+  /** How a member leaves. The work model learns nothing if all members are discarded. */
+  enum Ending {
+    SUCCEEDED,
+    FAILED,
+    DISCARDED
+  }
+
+  private final QueryGroup group;
+  private final QueryRequest request;
+  private final CoordinatorServices services;
+
+  /** Counts this query at admission. Null for the first member, which the group's one counts. */
+  private final @Nullable Reservation reservation;
+
+  private volatile @Nullable CompletableFuture<?> lastReports;
+  private boolean isClosed;
+
+  GroupMember(
+      QueryGroup group,
+      QueryRequest request,
+      @Nullable Reservation reservation,
+      CoordinatorServices services) {
+    this.group = group;
+    this.request = request;
+    this.reservation = reservation;
+    this.services = services;
+  }
+
+  QueryGroup getGroup() {
+    return group;
+  }
+
+  boolean isFirst() {
+    return reservation == null;
+  }
+
+  /** Returns the group's plan with this member's request. */
+  PlannedQuery getQuery() {
+    PlannedQuery shared = group.getWork().join().query();
+    return new PlannedQuery(
+        request, shared.planSpace(), shared.random(), shared.plan(), shared.prediction());
+  }
+
+  /** Returns the time until the scheduled start. */
+  double getStartDelaySeconds() {
+    return Math.max(0, (group.getScheduledNanos() - System.nanoTime()) / 1e9);
+  }
+
+  /** Returns how much earlier than scheduled the group has started. */
+  double getEarlyStartSeconds() {
+    return group
+        .findRun()
+        .map(run -> Math.max(0, (group.getScheduledNanos() - run.startNanos()) / 1e9))
+        .orElse(0.0);
+  }
+
+  /** Returns the fraction of the execution's work that this query accounts for. */
+  double getWorkShare() {
+    return 1.0 / group.findRun().map(QueryGroup.Run::memberCount).orElse(1);
+  }
+
+  /** Waits for the start, and for the proofs; see {@link ProofConfirmation#awaitResponses}. */
+  List<SnapshotReport> awaitProofs(CancellationToken cancellation) {
+    QueryGroup.Run run = cancellation.await(group.getRun());
+    return run.confirmation().awaitResponses(run.execution()::hasReadSource, cancellation);
+  }
+
+  /** Waits for the start, and returns the rows from the first. */
+  BatchSource openResult(boolean isPrinted, CancellationToken cancellation) {
+    return new ResultReader(
+        cancellation.await(group.getRun()).execution(), services.worker(), isPrinted, cancellation);
+  }
+
+  /** Returns whether the execution has spent its retries, which then count for every member. */
+  boolean isRetryBudgetExhausted() {
+    return group.findRun().filter(run -> run.retryBudget().isExhausted()).isPresent();
+  }
+
+  /** Returns the source whose schema no longer matches the catalog, if that ended the execution. */
+  Optional<String> findChangedSource() {
+    return group
+        .findRun()
+        .flatMap(
+            run -> run.execution().findChangedSource().or(run.confirmation()::findChangedSource));
+  }
+
+  ExecutionSummary summarize() {
+    return group
+        .findRun()
+        .map(run -> run.execution().summarize(request.receivedNanos(), lastReports != null))
+        .orElse(ExecutionSummary.EMPTY);
+  }
+
+  double predictRemainingSeconds() {
+    Prediction prediction = group.getWork().join().query().prediction();
+    return group
+        .findRun()
+        .map(run -> run.execution().predictRemainingSeconds())
+        .orElseGet(() -> getStartDelaySeconds() + prediction.seconds());
+  }
+
+  /**
+   * Stops reading, after the last row or with {@code error}. The result completes once the reports
+   * on the stages have arrived or are late.
+   */
+  synchronized CompletableFuture<?> stopReading(@Nullable QueryError error) {
+    CompletableFuture<?> reports = lastReports;
+    if (reports == null) {
+      reports = group.removeReader(error);
+      lastReports = reports;
+    }
+    return reports;
+  }
+
+  /** Leaves the stages on the workers for the next attempt, if that can adopt them. */
+  void abandon() {
+    group.findRun().ifPresent(run -> run.execution().abandonIfStored());
+  }
+
+  /** Releases this query's part of the reservation. Only the first call has an effect. */
+  synchronized void close(Ending ending) {
+    if (!isClosed) {
+      isClosed = true;
+      var _ = stopReading(ending == Ending.SUCCEEDED ? null : QueryAttempt.CANCELLED);
+      if (reservation != null) {
+        reservation.close();
+      }
+      group.removeMember(ending);
+    }
+  }
+}

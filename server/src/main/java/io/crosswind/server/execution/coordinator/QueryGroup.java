@@ -1,0 +1,296 @@
+package io.crosswind.server.execution.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.admission.Reservation;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.Timeouts;
+import io.crosswind.server.execution.worker.Assignment;
+import io.crosswind.server.query.QueryRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One plan, reservation and execution for one or more equal queries. Thread-safe.
+ *
+ * <p>The group accepts members only until it starts, so every snapshot and every confirmation of a
+ * proof is later than every member's submission. It starts at once unless equal groups are running.
+ * Each member reads the execution's spools at its own pace, and the last one releases them.
+ */
+final class QueryGroup {
+  /**
+   * Behind one running group, the next starts this fraction of the predicted time after it. Each
+   * further running group doubles the fraction, so that about four run at once under any load.
+   */
+  private static final double MIN_INTERVAL_FRACTION = 1.0 / 16;
+
+  /** Admission does not see what further members decode and send, so that is limited. */
+  private static final double MAX_DELIVERED_BYTE_COUNT = 256 << 20;
+
+  /** An admitted plan. */
+  record Work(
+      PlannedQuery query,
+      Reservation reservation,
+      AdoptableStages adoptable,
+      int takeoverCount,
+      SlowStart.@Nullable Permit permit) {}
+
+  /** The started work. */
+  record Run(
+      Execution execution,
+      ProofConfirmation confirmation,
+      RetryBudget retryBudget,
+      int memberCount,
+      long startNanos) {}
+
+  private final CoordinatorServices services;
+  private final ReportRouter reportRouter;
+  private final String user;
+  private final GroupMember firstMember;
+  private final CompletableFuture<Work> work = new CompletableFuture<>();
+  private final CompletableFuture<Run> run = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+  private List<QueryGroup> predecessors;
+  private volatile long scheduledNanos = System.nanoTime();
+  private double maxMemberCount = Double.POSITIVE_INFINITY;
+  private long timeoutMillis;
+  private int joinedCount = 1;
+  private int readerCount = 1;
+  private int openCount = 1;
+  private boolean isScheduled;
+  private volatile boolean isSealed;
+  private boolean hasOutcome;
+  private boolean hasSucceeded;
+
+  /** {@code predecessors} are the unfinished groups of equal queries. */
+  QueryGroup(
+      QueryRequest request,
+      List<QueryGroup> predecessors,
+      CoordinatorServices services,
+      ReportRouter reportRouter) {
+    this.predecessors = predecessors;
+    this.services = services;
+    this.reportRouter = reportRouter;
+    user = request.user();
+    timeoutMillis = QueryAttempt.limitTimeoutMillis(request.timeoutMillis(), services);
+    firstMember = new GroupMember(this, request, null, services);
+  }
+
+  GroupMember getFirstMember() {
+    return firstMember;
+  }
+
+  /** Returns the first member's user, to whom the work is charged. */
+  String getUser() {
+    return user;
+  }
+
+  CompletableFuture<Work> getWork() {
+    return work;
+  }
+
+  CompletableFuture<Run> getRun() {
+    return run;
+  }
+
+  /** Completes once every stage has ended or no member reads any more. */
+  CompletableFuture<?> getCompletion() {
+    return completion;
+  }
+
+  /** Returns the latest time of the start, which is known with the work. */
+  long getScheduledNanos() {
+    return scheduledNanos;
+  }
+
+  /** Returns empty if the group has started or is full, or lacks the work that is required. */
+  Optional<GroupMember> tryAddMember(QueryRequest request, boolean requiresWork) {
+    // A starting group holds its monitor while it dispatches.
+    return isSealed ? Optional.empty() : tryAddMemberLocked(request, requiresWork);
+  }
+
+  private synchronized Optional<GroupMember> tryAddMemberLocked(
+      QueryRequest request, boolean requiresWork) {
+    if (isSealed || joinedCount + 1 > maxMemberCount || (requiresWork && !work.isDone())) {
+      return Optional.empty();
+    }
+    joinedCount++;
+    readerCount++;
+    openCount++;
+    timeoutMillis =
+        Math.max(timeoutMillis, QueryAttempt.limitTimeoutMillis(request.timeoutMillis(), services));
+    return Optional.of(
+        new GroupMember(this, request, services.admission().countQuery(request.user()), services));
+  }
+
+  /** Runs {@code planner} on this thread, and passes its result or failure to the other members. */
+  void planWork(Supplier<Work> planner, CancellationToken cancellation) {
+    Work planned;
+    try {
+      planned = planner.get();
+    } catch (RuntimeException | Error failure) {
+      synchronized (this) {
+        isSealed = true;
+      }
+      completion.complete(true);
+      work.completeExceptionally(
+          cancellation.isCancelled() ? new QueryException(QueryAttempt.CANCELLED) : failure);
+      throw failure;
+    }
+    synchronized (this) {
+      maxMemberCount =
+          MAX_DELIVERED_BYTE_COUNT
+              / Math.max(1, DeliveryTime.predictResultBytes(planned.query().plan()));
+      predecessors = predecessors.stream().filter(group -> !group.completion.isDone()).toList();
+      scheduledNanos = computeStartNanos(planned.query().prediction().seconds());
+    }
+    work.complete(planned);
+  }
+
+  /**
+   * Starts the execution now or at its scheduled time. The first caller's {@code context} names it
+   * at workers and sources.
+   */
+  void requestStart(Assignment.QueryContext context, RetryBudget retryBudget) {
+    CompletableFuture<?>[] completions;
+    synchronized (this) {
+      if (isScheduled) {
+        return;
+      }
+      isScheduled = true;
+      completions =
+          predecessors.stream().map(QueryGroup::getCompletion).toArray(CompletableFuture<?>[]::new);
+      predecessors = List.of();
+    }
+    long delayNanos = scheduledNanos - System.nanoTime();
+    if (delayNanos <= 0) {
+      startExecution(context, retryBudget);
+    } else {
+      var _ =
+          Timeouts.completeOnTimeout(
+                  CompletableFuture.allOf(completions).thenApply(_ -> true),
+                  false,
+                  Duration.ofNanos(delayNanos))
+              .thenRunAsync(() -> startExecution(context, retryBudget), Thread::startVirtualThread);
+    }
+  }
+
+  /**
+   * Removes a reader, and stops the execution after the last one, with {@code error} if that is not
+   * null. The result completes once the reports on the stages have arrived or are late.
+   */
+  CompletableFuture<?> removeReader(@Nullable QueryError error) {
+    boolean isLast;
+    synchronized (this) {
+      isLast = --readerCount == 0;
+      isSealed |= isLast;
+    }
+    Execution execution = findRun().map(Run::execution).orElse(null);
+    if (isLast) {
+      completion.complete(true);
+    }
+    if (execution != null && error == null) {
+      return isLast ? execution.finish() : execution.awaitPlanReports();
+    }
+    if (execution != null && isLast) {
+      execution.fail(requireNonNull(error));
+    }
+    return CompletableFuture.completedFuture(true);
+  }
+
+  /** After the last member, releases the reservation and teaches the work model. */
+  void removeMember(GroupMember.Ending ending) {
+    boolean isLearned;
+    boolean isSuccess;
+    synchronized (this) {
+      hasOutcome |= ending != GroupMember.Ending.DISCARDED;
+      hasSucceeded |= ending == GroupMember.Ending.SUCCEEDED;
+      if (--openCount > 0 || !work.isDone() || work.isCompletedExceptionally()) {
+        return;
+      }
+      isLearned = hasOutcome;
+      isSuccess = hasSucceeded;
+    }
+    work.join().reservation().close();
+    SlowStart.Permit permit = work.join().permit();
+    CompletableFuture<?> learning =
+        findRun()
+            .filter(_ -> isLearned)
+            .map(Run::execution)
+            .map(execution ->
+                execution
+                    .finish()
+                    .thenRunAsync(
+                        () -> execution.recordWork(/* isRequired= */ permit != null),
+                        Thread::startVirtualThread))
+            .orElseGet(() -> CompletableFuture.completedFuture(null));
+    if (permit != null) {
+      var _ = learning.whenComplete((_, _) -> permit.release(isSuccess));
+    }
+  }
+
+  Optional<Run> findRun() {
+    return run.state() == Future.State.SUCCESS ? Optional.of(run.resultNow()) : Optional.empty();
+  }
+
+  private long computeStartNanos(double predictedSeconds) {
+    long nowNanos = System.nanoTime();
+    if (predecessors.isEmpty()) {
+      return nowNanos;
+    }
+    double intervalNanos =
+        Math.scalb(MIN_INTERVAL_FRACTION * predictedSeconds * 1e9, predecessors.size() - 1);
+    // Tests set the system property.
+    intervalNanos =
+        Math.max(intervalNanos, 1e6 * Integer.getInteger("crosswind.groupIntervalMillis", 0));
+    long ageNanos = nowNanos - predecessors.getLast().scheduledNanos;
+    long maxDelayNanos =
+        TimeUnit.MILLISECONDS.toNanos(services.config().get().limits().maxQueueMs()) / 2;
+    return nowNanos
+        + (long) Math.clamp(intervalNanos - (double) ageNanos, 0, (double) maxDelayNanos);
+  }
+
+  /** Holds the monitor, so that the last reader leaves either before or after the whole start. */
+  private synchronized void startExecution(
+      Assignment.QueryContext context, RetryBudget retryBudget) {
+    if (readerCount == 0) {
+      return;
+    }
+    isSealed = true;
+    Work planned = work.join();
+    Execution execution = null;
+    try {
+      execution =
+          new Execution(
+              joinedCount == 1 ? context : context.toShared(timeoutMillis),
+              planned.query(),
+              planned.reservation(),
+              retryBudget,
+              services,
+              reportRouter);
+      long startNanos = System.nanoTime();
+      execution.start(planned.adoptable(), planned.takeoverCount());
+      var _ = execution.getPlanCompletion().thenRun(() -> completion.complete(true));
+      run.complete(
+          new Run(
+              execution,
+              ProofConfirmation.start(planned.query().request().query(), services),
+              retryBudget,
+              readerCount,
+              startNanos));
+    } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
+      if (execution != null) {
+        execution.fail(QueryError.fromThrowable(failure));
+      }
+      run.completeExceptionally(failure);
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package io.crosswind.server.execution.coordinator;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.LoadBalancingPolicy;
+import io.crosswind.server.query.QueryRequest;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Assigns each query of this node to a {@link QueryGroup}: the one with its {@link SharingKey} that
+ * has not started, or else a new one. Thread-safe. See journal/execution-shared-queries.md.
+ */
+final class QueryGroups {
+  /** An execution reports the takeovers of its members, so their number must be equal too. */
+  private record GroupKey(SharingKey sharingKey, int takeoverCount) {}
+
+  private final CoordinatorServices services;
+  private final ReportRouter reportRouter;
+
+  /** The unfinished groups, oldest first. */
+  private final ListMultimap<GroupKey, QueryGroup> groupsByKey = ArrayListMultimap.create();
+
+  QueryGroups(CoordinatorServices services, ReportRouter reportRouter) {
+    this.services = services;
+    this.reportRouter = reportRouter;
+  }
+
+  /**
+   * Returns a new query's membership once its group is planned and admitted. Only the first member
+   * calls {@code planner}. The caller must close the membership.
+   */
+  GroupMember joinGroup(
+      QueryRequest request,
+      Instant submissionTime,
+      CancellationToken cancellation,
+      Supplier<QueryGroup.Work> planner) {
+    Optional<GroupKey> key = createKey(request, submissionTime, 0);
+    while (true) {
+      GroupMember member = addMember(key, request, /* requiresWork= */ false);
+      try {
+        if (member.isFirst()) {
+          member.getGroup().planWork(planner, cancellation);
+          return member;
+        }
+        if (awaitWork(member, request, cancellation)) {
+          return member;
+        }
+      } catch (RuntimeException | Error failure) {
+        member.close(GroupMember.Ending.DISCARDED);
+        throw failure;
+      }
+      member.close(GroupMember.Ending.DISCARDED);
+    }
+  }
+
+  /**
+   * Returns the membership of an acknowledged query that has been planned again, after a restart or
+   * a takeover. Does not block. Releases {@code work} if another group has equal work.
+   */
+  GroupMember rejoinGroup(QueryGroup.Work work, Instant submissionTime) {
+    QueryRequest request = work.query().request();
+    Optional<GroupKey> key =
+        work.adoptable().runs().isEmpty()
+            ? createKey(request, submissionTime, work.takeoverCount())
+            : Optional.empty();
+    synchronized (this) {
+      GroupMember member = addMember(key, request, /* requiresWork= */ true);
+      if (member.isFirst()) {
+        member.getGroup().planWork(() -> work, new CancellationToken());
+      } else {
+        work.reservation().close();
+      }
+      return member;
+    }
+  }
+
+  /**
+   * Returns false if the first member has failed for a reason of its own, which is a cancellation,
+   * a timeout or its user's share, so that another one must plan.
+   */
+  private static boolean awaitWork(
+      GroupMember member, QueryRequest request, CancellationToken cancellation) {
+    QueryGroup group = member.getGroup();
+    if (!group.getWork().isDone()) {
+      var _ =
+          cancellation.runWithStatementTimeout(
+              PlanningGate.getRemainingMillis(request.origin()),
+              token -> token.await(group.getWork().handle((_, _) -> true)));
+    }
+    try {
+      var _ = new CancellationToken().await(group.getWork());
+      return true;
+    } catch (QueryException failure) {
+      if (failure.getError().sqlState().equals(SqlState.QUERY_CANCELED)
+          || !group.getUser().equals(request.user())) {
+        return false;
+      }
+      throw Coordinator.countRefusal(failure);
+    }
+  }
+
+  private Optional<GroupKey> createKey(
+      QueryRequest request, Instant submissionTime, int takeoverCount) {
+    if (!services
+        .config()
+        .get()
+        .planner()
+        .loadBalancingPolicies()
+        .contains(LoadBalancingPolicy.SHARED_QUERIES)) {
+      return Optional.empty();
+    }
+    try {
+      return SharingKey.createKey(request, submissionTime)
+          .map(key -> new GroupKey(key, takeoverCount));
+    } catch (StackOverflowError _) {
+      // Planning has a larger stack than this thread.
+      return Optional.empty();
+    }
+  }
+
+  private GroupMember addMember(
+      Optional<GroupKey> key, QueryRequest request, boolean requiresWork) {
+    try {
+      if (key.isPresent()) {
+        return addMember(key.get(), request, requiresWork);
+      }
+    } catch (StackOverflowError _) {
+      // The algebra nests too deeply to be compared, so the query runs alone.
+    }
+    return new QueryGroup(request, List.of(), services, reportRouter).getFirstMember();
+  }
+
+  private synchronized GroupMember addMember(
+      GroupKey key, QueryRequest request, boolean requiresWork) {
+    List<QueryGroup> groups = groupsByKey.get(key);
+    for (QueryGroup group : groups.reversed()) {
+      Optional<GroupMember> member = group.tryAddMember(request, requiresWork);
+      if (member.isPresent()) {
+        return member.get();
+      }
+    }
+    var group = new QueryGroup(request, List.copyOf(groups), services, reportRouter);
+    groups.add(group);
+    var _ =
+        group
+            .getCompletion()
+            .thenRunAsync(() -> removeGroup(groups, group), Thread::startVirtualThread);
+    return group.getFirstMember();
+  }
+
+  private synchronized void removeGroup(List<QueryGroup> groups, QueryGroup group) {
+    groups.remove(group);
+  }
+}
