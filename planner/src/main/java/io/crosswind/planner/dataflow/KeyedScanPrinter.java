@@ -35,7 +35,10 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the key condition of a statement's only scan, and prints its {@link KeyedScan}. */
+/**
+ * Finds the key condition, or else a narrow range, of a statement's only scan, and prints its
+ * {@link KeyedScan}.
+ */
 final class KeyedScanPrinter {
   /** 2 MiB. A smaller scan takes less time than merging its statement does. */
   private static final long MIN_PAGE_COUNT = 256;
@@ -120,7 +123,11 @@ final class KeyedScanPrinter {
       return null;
     }
     return keyedScans
-        .computeIfAbsent(sql, _ -> chooseKeyedScan(dialect, tables.getFirst(), address))
+        .computeIfAbsent(
+            sql,
+            _ ->
+                chooseKeyedScan(dialect, tables.getFirst(), address)
+                    .or(() -> chooseRangeScan(dialect, tables.getFirst(), address)))
         .orElse(null);
   }
 
@@ -148,24 +155,48 @@ final class KeyedScanPrinter {
                 <= KeyedScan.MAX_ROW_FRACTION)
         .map(condition ->
             new KeyedScan(
-                printScan(dialect, table.source(), condition, address),
+                printScan(
+                    dialect,
+                    table.source(),
+                    new ArrayComparison(
+                        Comparator.EQUAL,
+                        true,
+                        condition.operand(),
+                        new InputArray(0, 0, Types.arrayOf(condition.keyType()))),
+                    address),
                 printMember(dialect, table.source()),
                 relation.columns().stream().map(Variable::type).toList(),
                 condition.constantKeys(),
                 condition.keyParameter(),
-                estimateKeyFraction(table, condition)));
+                estimateKeyFraction(table, condition),
+                null));
+  }
+
+  private Optional<KeyedScan> chooseRangeScan(
+      Dialect dialect, SourceTable table, @Nullable Variable address) {
+    return RangeCondition.listRanges(Scalars.listConjuncts(filter.condition()), scan.columns())
+        .stream()
+        .flatMap(condition ->
+            condition
+                .estimateRange(table, getColumnName(condition.column()))
+                .filter(range -> range.computeRowFraction() <= KeyedScan.MAX_ROW_FRACTION)
+                .map(range -> Map.entry(condition, range))
+                .stream())
+        .min(comparingDouble(entry -> entry.getValue().computeRowFraction()))
+        .map(entry ->
+            new KeyedScan(
+                printScan(dialect, table.source(), entry.getKey().createSpanCondition(), address),
+                printMember(dialect, table.source()),
+                relation.columns().stream().map(Variable::type).toList(),
+                entry.getKey().listKeys(),
+                0,
+                0,
+                entry.getValue()));
   }
 
   private String printScan(
-      Dialect dialect, String source, KeyCondition condition, @Nullable Variable address) {
-    Relation rows =
-        new Filter(
-            scan,
-            new ArrayComparison(
-                Comparator.EQUAL,
-                true,
-                condition.operand(),
-                new InputArray(0, 0, Types.arrayOf(condition.keyType()))));
+      Dialect dialect, String source, Scalar condition, @Nullable Variable address) {
+    Relation rows = new Filter(scan, condition);
     if (address != null) {
       rows =
           StatementDivider.addPageRange(

@@ -85,6 +85,8 @@ final class SourceStatementEmitter {
                     ? Operation.SourceSql.SPLITTABLE_ROWS
                     : -1);
     KeyedScanPrinter keyedScans = KeyedScanPrinter.createPrinter(fragment, relation, columnCounts);
+    boolean isRepeatable =
+        !Relations.isVolatile(relation) && scans.stream().allMatch(scan -> scan.sample() == null);
     return site -> {
       String source = ((Site.Server) site).source();
       Set<TableName> tables = new LinkedHashSet<>();
@@ -106,13 +108,14 @@ final class SourceStatementEmitter {
               + salt;
       var statement =
           new Operation.SourceSql(
-              sql,
-              List.copyOf(tables),
-              dispatched.stream()
-                  .filter(each -> each.sql().equals(sql) && each.chunking() == null)
-                  .mapToInt(Operation.SourceSql::splittableInput)
-                  .findFirst()
-                  .orElse(splittableInput));
+                  sql,
+                  List.copyOf(tables),
+                  dispatched.stream()
+                      .filter(each -> each.sql().equals(sql) && each.chunking() == null)
+                      .mapToInt(Operation.SourceSql::splittableInput)
+                      .findFirst()
+                      .orElse(splittableInput))
+              .withRepeatable(isRepeatable);
       if (keyedScans != null) {
         statement =
             statement.withKeyedScan(

@@ -37,13 +37,16 @@ public sealed interface Operation {
    *     work. {@link SourceSql#SPLITTABLE_ROWS} if instead each part may select some of the rows.
    * @param chunking null if one statement does all the work
    * @param keyedScan null unless the statement can share its scan with others
+   * @param isRepeatable whether it has nothing volatile, so that one run in a snapshot may serve
+   *     equal statements of other queries
    */
   record SourceSql(
       String sql,
       List<TableName> tables,
       int splittableInput,
       @Nullable Chunking chunking,
-      @Nullable KeyedScan keyedScan)
+      @Nullable KeyedScan keyedScan,
+      boolean isRepeatable)
       implements Operation {
     /**
      * Marks a statement that yields the same unordered rows each time that it runs in a snapshot.
@@ -51,7 +54,7 @@ public sealed interface Operation {
     public static final int SPLITTABLE_ROWS = -2;
 
     public SourceSql(String sql, List<TableName> tables, int splittableInput) {
-      this(sql, tables, splittableInput, null, null);
+      this(sql, tables, splittableInput, null, null, false);
     }
 
     public SourceSql(String sql, List<TableName> tables) {
@@ -59,11 +62,15 @@ public sealed interface Operation {
     }
 
     public SourceSql withChunking(Chunking newChunking) {
-      return new SourceSql(sql, tables, -1, newChunking, keyedScan);
+      return new SourceSql(sql, tables, -1, newChunking, keyedScan, isRepeatable);
     }
 
     public SourceSql withKeyedScan(@Nullable KeyedScan newKeyedScan) {
-      return new SourceSql(sql, tables, splittableInput, chunking, newKeyedScan);
+      return new SourceSql(sql, tables, splittableInput, chunking, newKeyedScan, isRepeatable);
+    }
+
+    public SourceSql withRepeatable(boolean isNowRepeatable) {
+      return new SourceSql(sql, tables, splittableInput, chunking, keyedScan, isNowRepeatable);
     }
 
     /** Omits {@code keyedScan}, which depends on estimates, from the ID of the stage. */

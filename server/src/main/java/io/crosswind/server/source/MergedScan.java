@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One scan for several statements, which share a snapshot. It stores the rows of all their keys,
- * and runs each statement on those.
+ * and runs each statement on those. Equal statements simply run once.
  *
  * <p>No member gets a row before the whole scan has succeeded. After any error each runs alone, so
  * it never gets another member's error.
@@ -112,6 +112,10 @@ final class MergedScan implements StatementListener {
       cancellation.cancel(MEMBER_CANCELLED);
       return;
     }
+    if (members.getFirst().scan == null) {
+      // The others need all the work of an equal statement.
+      return;
+    }
     CompletableFuture.delayedExecutor(CANCELLATION_DELAY.toMillis(), TimeUnit.MILLISECONDS)
         .execute(() -> {
           if (grant.hasStatementOlderThan(cancelNanos)) {
@@ -120,9 +124,7 @@ final class MergedScan implements StatementListener {
         });
   }
 
-  /**
-   * Returns the statement of the members that are not cancelled. Its first column is their index.
-   */
+  /** Returns the statement of the members that are not cancelled. */
   private SourceStatement createStatement() {
     List<Integer> indexes =
         IntStream.range(0, members.size())
@@ -133,6 +135,23 @@ final class MergedScan implements StatementListener {
       cancellation.cancel(MEMBER_CANCELLED);
       throw new QueryException(MEMBER_CANCELLED);
     }
+    Member first = members.get(indexes.getFirst());
+    if (first.scan == null) {
+      // No member takes longer than it would alone.
+      return first.statement.createMerged(
+          first.statement.sql(),
+          first.statement.inputs(),
+          first.statement.columnTypes(),
+          members.stream()
+              .mapToLong(member -> member.statement.timeoutMillis())
+              .max()
+              .orElseThrow());
+    }
+    return createKeyedStatement(indexes, first.scan);
+  }
+
+  /** The first column of the statement is the index of a member. */
+  private SourceStatement createKeyedStatement(List<Integer> indexes, KeyedScan scan) {
     List<List<String>> keys =
         indexes.stream()
             .flatMap(index -> members.get(index).keys.stream())
@@ -151,7 +170,7 @@ final class MergedScan implements StatementListener {
                   member.statement.formatComment(),
                   index,
                   KeyedScan.bindPlaceholders(
-                      member.scan.memberSql(), number -> precedingCount + number)));
+                      requireNonNull(member.scan).memberSql(), number -> precedingCount + number)));
       inputs.addAll(member.statement.inputs());
     }
     // The two parameters of a range follow all inputs.
@@ -159,7 +178,7 @@ final class MergedScan implements StatementListener {
     Member first = members.get(indexes.getFirst());
     String scanSql =
         KeyedScan.bindPlaceholders(
-            first.scan.scanSql(), number -> number == 1 ? 1 : parameterCount + number - 1);
+            scan.scanSql(), number -> number == 1 ? 1 : parameterCount + number - 1);
     List<ValueType> columnTypes = new ArrayList<>(first.statement.columnTypes());
     if (!columnTypes.isEmpty()) {
       columnTypes.addFirst(Types.INTEGER);
@@ -176,8 +195,13 @@ final class MergedScan implements StatementListener {
     return inputs.stream().mapToInt(SourceStatement.Input::columnCount).sum();
   }
 
-  /** Divides {@code batch} into runs of one member's rows. */
+  /** Gives {@code batch} to all equal members, or divides it into runs of one member's rows. */
   private void addBatch(Batch batch) {
+    if (members.getFirst().scan == null) {
+      countHeapBytes(batch);
+      batchesByMember.forEach(batches -> batches.add(batch));
+      return;
+    }
     TextColumn indexes = batch.columns().getFirst();
     Batch values = batch.selectColumns(IntStream.range(1, batch.vectors().size()).boxed().toList());
     for (int start = 0, end = 0; start < batch.rowCount(); start = end) {
@@ -186,13 +210,17 @@ final class MergedScan implements StatementListener {
         end++;
       }
       Batch rows = values.sliceRows(start, end);
-      heapByteCount += rows.getHeapByteCount();
-      if (heapByteCount > MAX_HEAP_BYTE_COUNT) {
-        throw new QueryException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "the merged result exceeds %d bytes".formatted(MAX_HEAP_BYTE_COUNT));
-      }
+      countHeapBytes(rows);
       batchesByMember.get(Integer.parseInt(index)).add(rows);
+    }
+  }
+
+  private void countHeapBytes(Batch rows) {
+    heapByteCount += rows.getHeapByteCount();
+    if (heapByteCount > MAX_HEAP_BYTE_COUNT) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the merged result exceeds %d bytes".formatted(MAX_HEAP_BYTE_COUNT));
     }
   }
 }

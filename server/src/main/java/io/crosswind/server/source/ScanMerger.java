@@ -1,7 +1,5 @@
 package io.crosswind.server.source;
 
-import static java.util.Objects.requireNonNull;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.LinkedHashMultimap;
@@ -9,6 +7,7 @@ import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.plan.KeyedScan;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.planner.schema.ValueType;
@@ -19,18 +18,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link KeyedScan}s that are queued at one server. Each waits for its own turn, and the first
- * to get one claims the others of its shape for a {@link MergedScan}. An idle server therefore adds
- * no delay. See journal/source-merged-scans.md.
+ * The statements queued at one server that are {@link KeyedScan}s, or that may have equal ones.
+ * Each waits for its own turn, and the first to get one claims the others of its shape for a {@link
+ * MergedScan}. An idle server therefore adds no delay. See journal/source-merged-scans.md.
  */
 final class ScanMerger {
-  private static final int MAX_MEMBER_COUNT = 32;
+  private static final int MAX_KEYED_MEMBER_COUNT = 32;
 
   /**
    * Every member reads the rows of all keys, at about half of a scan's cost for a row. The time for
@@ -44,21 +45,31 @@ final class ScanMerger {
   /** The limit of a member's inputs, and of its expected result. */
   private static final double MAX_BYTE_COUNT = 64 * 1024;
 
+  /** Equal statements hold one copy of their result, so it may be larger. */
+  private static final double MAX_EQUAL_RESULT_BYTE_COUNT = 2 << 20;
+
   /** A failure makes every member run again, so its shape is then not merged for this long. */
   private static final Duration FAILURE_RETENTION = Duration.ofSeconds(10);
 
   private static final QueryError CLAIMED =
       QueryError.ofCancellation("the statement has been merged");
 
-  /** What the members of one statement have in common. */
+  /**
+   * What the members of one statement have in common.
+   *
+   * @param sql the shared scan, or the whole text of equal statements
+   * @param parameters the elements of each parameter of equal statements; otherwise empty
+   */
   private record Shape(
-      String scanSql,
+      String sql,
+      List<List<@Nullable String>> parameters,
       List<ValueType> columnTypes,
       List<ValueType> binaryColumnTypes,
       List<TableVersion> tables,
       List<PartitionProof> proofs,
       SessionSettings settings,
-      List<String> range) {}
+      List<String> range,
+      Operation.@Nullable Chunking chunking) {}
 
   /** One member's part of a merged statement's result. */
   record Result(List<Batch> batches, SourceTiming timing) {}
@@ -67,7 +78,10 @@ final class ScanMerger {
   final class Member implements AutoCloseable {
     final SnapshotLease lease;
     final SourceStatement statement;
-    final KeyedScan scan;
+
+    /** Null if the member is merged only with equal statements. */
+    final @Nullable KeyedScan scan;
+
     final Set<String> keys;
     final StatementListener listener;
     final CancellationToken cancellation;
@@ -85,6 +99,7 @@ final class ScanMerger {
     private Member(
         SnapshotLease lease,
         SourceStatement statement,
+        @Nullable KeyedScan scan,
         Set<String> keys,
         StatementListener listener,
         CancellationToken cancellation) {
@@ -93,16 +108,18 @@ final class ScanMerger {
       this.keys = keys;
       this.listener = listener;
       this.cancellation = cancellation;
-      scan = requireNonNull(statement.keyedScan());
+      this.scan = scan;
       shape =
           new Shape(
-              scan.scanSql(),
-              scan.columnTypes(),
+              scan == null ? statement.sql() : scan.scanSql(),
+              scan == null ? listParameters(statement) : List.of(),
+              scan == null ? List.of() : scan.columnTypes(),
               statement.columnTypes(),
               statement.tables(),
               statement.proofs(),
               statement.settings(),
-              statement.range());
+              statement.range(),
+              scan == null ? statement.chunking() : null);
       registration =
           cancellation.onCancel(() -> queueToken.cancel(cancellation.findReason().orElseThrow()));
     }
@@ -143,18 +160,21 @@ final class ScanMerger {
       SourceStatement statement,
       StatementListener listener,
       CancellationToken cancellation) {
-    KeyedScan scan = statement.keyedScan();
-    if (scan == null
-        || statement.expectedCpuSeconds() < MIN_IDLE_SECONDS
-        || statement.expectedByteCount() > MAX_BYTE_COUNT
+    if (statement.expectedCpuSeconds() < MIN_IDLE_SECONDS
         || statement.countInputBytes() + statement.sql().length() > MAX_BYTE_COUNT) {
       return Optional.empty();
     }
-    Set<String> keys = listKeys(statement, scan);
-    if (keys.size() * scan.keyFraction() > KeyedScan.MAX_ROW_FRACTION) {
+    KeyedScan scan = statement.expectedByteCount() > MAX_BYTE_COUNT ? null : statement.keyedScan();
+    Set<String> keys = scan == null ? Set.of() : listKeys(statement, scan);
+    Member member;
+    if (scan != null && keys.size() * scan.keyFraction() <= KeyedScan.MAX_ROW_FRACTION) {
+      member = new Member(lease, statement, scan, keys, listener, cancellation);
+    } else if (statement.isRepeatable()
+        && statement.expectedByteCount() <= MAX_EQUAL_RESULT_BYTE_COUNT) {
+      member = new Member(lease, statement, null, Set.of(), listener, cancellation);
+    } else {
       return Optional.empty();
     }
-    var member = new Member(lease, statement, keys, listener, cancellation);
     synchronized (this) {
       if (failedShapes.getIfPresent(member.shape) == null) {
         queuedMembers.put(member.shape, member);
@@ -172,18 +192,18 @@ final class ScanMerger {
       return List.of();
     }
     List<Member> members = new ArrayList<>(List.of(leader));
-    Set<String> keys = new HashSet<>(leader.keys);
+    var coverage = new Coverage(leader);
     for (var queue = queuedMembers.get(leader.shape).iterator();
-        queue.hasNext() && members.size() < MAX_MEMBER_COUNT; ) {
+        queue.hasNext() && (leader.scan == null || members.size() < MAX_KEYED_MEMBER_COUNT); ) {
       Member member = queue.next();
-      int keyCount = keys.size() + Sets.difference(member.keys, keys).size();
-      if ((members.size() + 1) * keyCount * leader.scan.keyFraction() > MAX_REREAD_FACTOR) {
-        break;
-      }
-      if (snapshotSharer.test(member)) {
+      double rowFraction = coverage.estimateFractionWith(member);
+      int memberCount = members.size() + 1;
+      if (memberCount * rowFraction <= MAX_REREAD_FACTOR
+          && rowFraction <= memberCount * KeyedScan.MAX_ROW_FRACTION
+          && snapshotSharer.test(member)) {
         queue.remove();
         members.add(member);
-        keys.addAll(member.keys);
+        coverage.addMember(member);
         member.isMerged = true;
         member.queueToken.cancel(CLAIMED);
         leader.isMerged = true;
@@ -192,19 +212,62 @@ final class ScanMerger {
     return members;
   }
 
+  /** The rows that a merged scan stores for its members so far. Equal statements store none. */
+  private static final class Coverage {
+    private final Set<String> keys = new HashSet<>();
+    private final double keyFraction;
+    private KeyedScan.@Nullable Range range;
+
+    Coverage(Member leader) {
+      keyFraction = leader.scan == null ? 0 : leader.scan.keyFraction();
+      addMember(leader);
+    }
+
+    double estimateFractionWith(Member member) {
+      KeyedScan.Range span = findSpanWith(member);
+      return span != null
+          ? span.computeRowFraction()
+          : (keys.size() + Sets.difference(member.keys, keys).size()) * keyFraction;
+    }
+
+    void addMember(Member member) {
+      keys.addAll(member.keys);
+      range = findSpanWith(member);
+    }
+
+    private KeyedScan.@Nullable Range findSpanWith(Member member) {
+      KeyedScan.Range own = member.scan == null ? null : member.scan.range();
+      return own == null || range == null ? own : range.span(own);
+    }
+  }
+
+  private static List<List<@Nullable String>> listParameters(SourceStatement statement) {
+    List<List<@Nullable String>> parameters = new ArrayList<>();
+    for (SourceStatement.Input input : statement.inputs()) {
+      for (int columnIndex = 0; columnIndex < input.columnCount(); columnIndex++) {
+        parameters.add(listValues(input, columnIndex));
+      }
+    }
+    return parameters;
+  }
+
+  private static List<@Nullable String> listValues(SourceStatement.Input input, int columnIndex) {
+    List<@Nullable String> values = new ArrayList<>();
+    for (Batch batch : input.batches()) {
+      TextColumn column = batch.columns().get(columnIndex);
+      for (int row = 0; row < batch.rowCount(); row++) {
+        values.add(column.isNull(row) ? null : column.getString(row));
+      }
+    }
+    return values;
+  }
+
   private static Set<String> listKeys(SourceStatement statement, KeyedScan scan) {
     Set<String> keys = new HashSet<>(scan.constantKeys());
     int columnIndex = scan.keyParameter() - 1;
     for (SourceStatement.Input input : statement.inputs()) {
       if (columnIndex >= 0 && columnIndex < input.columnCount()) {
-        for (Batch batch : input.batches()) {
-          TextColumn column = batch.columns().get(columnIndex);
-          for (int row = 0; row < batch.rowCount(); row++) {
-            if (!column.isNull(row)) {
-              keys.add(column.getString(row));
-            }
-          }
-        }
+        listValues(input, columnIndex).stream().filter(Objects::nonNull).forEach(keys::add);
       }
       columnIndex -= input.columnCount();
     }

@@ -64,6 +64,10 @@ class DashboardBurstTest {
         "SELECT id, code FROM sales.receipts WHERE store_id IN (#, 1#, NULL) ORDER BY amount DESC, id LIMIT 5",
         "SELECT count(*), max(day) FROM sales.receipts WHERE code = 'it''s {#, $1}'",
         "SELECT id, rank() OVER (ORDER BY amount) FROM sales.receipts WHERE DATE '2024-01-01' + # = day AND id < 9000 ORDER BY 1",
+        "SELECT count(*), sum(amount) FROM sales.receipts WHERE day >= '2024-02-#' AND day <= '2024-02-21'",
+        "SELECT count(*), sum(amount) FROM sales.receipts WHERE day > '2024-10-#'",
+        "SELECT count(*), max(code) FROM sales.receipts WHERE #00 > id AND amount > #",
+        "SELECT count(*), min(id) FROM sales.receipts WHERE amount BETWEEN 1.25 AND #.5",
         "SELECT c.name, sum(r.amount) FROM sales.receipts r JOIN customers c ON c.id = r.store_id WHERE c.name IN ('customer #', 'customer 1#') GROUP BY 1 ORDER BY 1",
       })
   void mergedQueriesGetTheirOwnRows(String template) throws SQLException {

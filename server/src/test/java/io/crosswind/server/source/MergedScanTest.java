@@ -9,6 +9,7 @@ import io.crosswind.planner.plan.KeyedScan;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
@@ -23,6 +24,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -125,14 +127,77 @@ class MergedScanTest {
     assertThat(countMergedStatements() - mergedCount).isGreaterThan(STATEMENT_COUNT / 2.0);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void equalStatementsRunOnceAndOutlastACancelledOne(boolean isChunked) {
+    double mergedCount = countMergedStatements();
+    String sql =
+        "SELECT sum(key) FROM public.t, (SELECT pg_advisory_xact_lock_shared(7) OFFSET 0) l WHERE key = ANY ($1::int[])";
+
+    List<CompletableFuture<String>> results;
+    try (PostgresConnection gate = server.openConnection("postgres")) {
+      gate.executeScript("SELECT pg_advisory_lock(7)");
+      results =
+          startStatements(
+              isChunked,
+              index -> createKeyStatement(sql, index % 2 + 1, isChunked).withRepeatable(true));
+      tokens.getFirst().cancel(QueryError.ofCancellation("cancelled"));
+    }
+
+    for (int index = 1; index < STATEMENT_COUNT; index++) {
+      assertThat(results.get(index).join())
+          .isEqualTo(Integer.toString((index % 2 + 1) * ROWS_PER_KEY));
+    }
+    assertThat(results.getFirst().join()).isEqualTo("cancelled");
+    assertThat(countMergedStatements() - mergedCount).isGreaterThan(STATEMENT_COUNT / 2.0);
+  }
+
+  @Test
+  void equalVolatileStatementsRunSeparately() {
+    String sql = "SELECT (random() * 1e15)::bigint FROM unnest($1::int[])";
+
+    List<CompletableFuture<String>> results =
+        startStatements(false, _ -> createKeyStatement(sql, 1, false));
+
+    assertThat(results).extracting(CompletableFuture::join).doesNotHaveDuplicates();
+  }
+
+  /** Returns a statement without a keyed scan, whose only input is {@code key}. */
+  private static SourceStatement createKeyStatement(String sql, int key, boolean isChunked) {
+    var keys = BatchBuilder.createBatches(1, List.of(List.of(Integer.toString(key))));
+    return new SourceStatement(
+            isChunked
+                ? "SELECT coalesce((%s AND %s), 0)"
+                    .formatted(sql, Operation.Chunking.formatCondition("t", 1))
+                : sql,
+            List.of(table),
+            List.of(new SourceStatement.Input(keys, 1)),
+            -1,
+            SessionSettings.createDefault("UTC"),
+            "user",
+            "query",
+            0.05,
+            0,
+            600_000)
+        .withPages(
+            List.of(),
+            isChunked ? new Operation.Chunking(table.name(), 5_000, 100, List.of()) : null);
+  }
+
   private static int countRunningStatements() {
     return gateway.gateway.listOwnedServers().getFirst().runningCount();
   }
 
-  /** Other statements hold every connection until the burst is queued. */
   private List<CompletableFuture<String>> startBurst(
       boolean isChunked, IntFunction<String> expression) {
     shapeCount++;
+    return startStatements(
+        isChunked, key -> createStatement(key, expression.apply(key), isChunked));
+  }
+
+  /** Other statements hold every connection until the burst is queued. */
+  private List<CompletableFuture<String>> startStatements(
+      boolean isChunked, IntFunction<SourceStatement> statements) {
     List<CompletableFuture<String>> results = new ArrayList<>();
     var blockerToken = new CancellationToken();
     try {
@@ -144,7 +209,7 @@ class MergedScanTest {
       }
       waitUntil(() -> countSleepingSessions(true) == WORKER_COUNT);
       for (int key = 0; key < STATEMENT_COUNT; key++) {
-        SourceStatement statement = createStatement(key, expression.apply(key), isChunked);
+        SourceStatement statement = statements.apply(key);
         var token = new CancellationToken();
         tokens.add(token);
         results.add(
@@ -198,7 +263,8 @@ class MergedScanTest {
                 List.of(),
                 List.of(Integer.toString(key)),
                 0,
-                0.001));
+                0.001,
+                null));
   }
 
   private static String sumRows(SourceStatement statement, CancellationToken token) {

@@ -7,8 +7,9 @@
  * of one site stays in the execution; a schema change or a lost result starts a new one. A
  * <em>group</em> is the attempts of equal queries that share one execution.
  *
- * <p>Invariants: a group accepts no member after its execution has started. A result comes from one plan of one execution. Once its first row has been
- * returned, that plan is final and the loss of anything that it still needs is an error.
+ * <p>Invariants: a group accepts no member after its execution has started. A result comes from one
+ * plan of one execution. Once its first row has been returned, that plan is final and the loss of
+ * anything that it still needs is an error.
  *
  * <p>Thread safety: each execution has one thread that applies reports, and its state is guarded by
  * the {@code Execution}'s monitor.

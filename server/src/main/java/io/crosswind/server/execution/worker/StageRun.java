@@ -285,7 +285,8 @@ final class StageRun {
             .withPages(stage.work().expected().pageReads(), sql.chunking())
             .withColumnTypes(stage.columnTypes())
             .withProofs(proofs)
-            .withKeyedScan(sql.keyedScan());
+            .withKeyedScan(sql.keyedScan())
+            .withRepeatable(sql.isRepeatable());
     Consumer<Batch> sink =
         batch -> {
           if (output.getRowCount() == 0) {
