@@ -23,7 +23,7 @@ considered and not built: it stores a large result twice, and a lone query would
 Statistics are left out, because they change often and never decide a result.
 
 **The clock.** Giving the members one `now()` would break its equality with the rest of each member's transaction, so a query that reads the exact time runs alone. Most tiles only use `current_date` or `date_trunc`.
-Those depend on the local minute, and the key has the UTC minute. That needs no time zone data in Java, which may differ from PostgreSQL's.
+Those depend on the local hour, and the key has the quarter of an hour in UTC. That needs no time zone data in Java, which may differ from PostgreSQL's.
 
 **Failures.** Retries inside the execution serve all members. If it is lost, each member plans again, because a new analysis may differ between users, and the new plans form groups again. So do takeovers.
 The stages of a shared execution cannot be adopted: a takeover or cancellation of the first member would remove them from the others. The members share the execution's retry budget; otherwise each would add its own 20 s to an outage.

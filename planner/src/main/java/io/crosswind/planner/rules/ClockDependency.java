@@ -17,13 +17,13 @@ import java.util.Set;
 public enum ClockDependency {
   NONE,
 
-  /** Only on the local minute of {@code now()}, as {@code current_date} does. */
-  LOCAL_MINUTE,
+  /** Only on the local hour of {@code now()}, as {@code current_date} does. */
+  LOCAL_HOUR,
 
   EXACT;
 
   private static final Set<String> COARSE_UNITS =
-      Set.of("minute", "hour", "day", "week", "month", "quarter", "year");
+      Set.of("hour", "day", "week", "month", "quarter", "year");
 
   /** Considers the algebra only, not the values of parameters or the views of sources. */
   public static ClockDependency classifyQuery(Relation query, int nextVariableId) {
@@ -33,7 +33,7 @@ public enum ClockDependency {
     Relation remainder =
         Relations.rewriteScalars(
             query, node -> isTruncatedClock(node) ? new Constant(null, node.type()) : node);
-    return readsClock(remainder, nextVariableId) ? EXACT : LOCAL_MINUTE;
+    return readsClock(remainder, nextVariableId) ? EXACT : LOCAL_HOUR;
   }
 
   private static boolean readsClock(Relation query, int nextVariableId) {
@@ -61,7 +61,7 @@ public enum ClockDependency {
     return routine.syntax() == Routine.Syntax.CAST || routine.name().equals(functionName);
   }
 
-  /** A type with a precision may round the time into the next minute. */
+  /** A type with a precision may round the time into the next hour. */
   private static boolean isClock(Scalar node) {
     return ClockBinder.isNowCall(node)
         || (node instanceof Call(var routine, var arguments, var type)

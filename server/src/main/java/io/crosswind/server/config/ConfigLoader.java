@@ -274,7 +274,8 @@ public final class ConfigLoader {
             "result_retention_s",
             "max_replica_lag_ms",
             "max_result_mb",
-            "max_estimate_ms");
+            "max_estimate_ms",
+            "staleness_defaults");
     return new LimitsConfig(
         parseDuration(limits, "max_queue_ms", 0, 10_000),
         parseDuration(limits, "query_timeout_ms", 1, 3_600_000),
@@ -284,7 +285,8 @@ public final class ConfigLoader {
             .findValue("max_result_mb")
             .map(value -> value.asLong(1, Integer.MAX_VALUE))
             .orElse(16_384L),
-        parseDuration(limits, "max_estimate_ms", 1, 0));
+        parseDuration(limits, "max_estimate_ms", 1, 0),
+        StalenessDefaults.parseDefaults(limits.listItems("staleness_defaults")));
   }
 
   private static long parseDuration(

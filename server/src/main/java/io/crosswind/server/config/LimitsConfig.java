@@ -14,4 +14,23 @@ public record LimitsConfig(
     long resultRetentionSeconds,
     long maxReplicaLagMs,
     long maxResultMb,
-    long maxEstimateMs) {}
+    long maxEstimateMs,
+    StalenessDefaults stalenessDefaults) {
+  /** Creates limits without {@code stalenessDefaults}. */
+  public LimitsConfig(
+      long maxQueueMs,
+      long queryTimeoutMs,
+      long resultRetentionSeconds,
+      long maxReplicaLagMs,
+      long maxResultMb,
+      long maxEstimateMs) {
+    this(
+        maxQueueMs,
+        queryTimeoutMs,
+        resultRetentionSeconds,
+        maxReplicaLagMs,
+        maxResultMb,
+        maxEstimateMs,
+        StalenessDefaults.NONE);
+  }
+}

@@ -4,7 +4,6 @@ import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.QueryEstimate;
 import io.crosswind.planner.cost.WorkModel;
-import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import java.util.List;
@@ -38,8 +37,7 @@ public interface Telemetry {
    *
    * @param elapsedSeconds the time since the query arrived
    */
-  QueryEstimate estimateQuery(
-      Plan plan, Prediction prediction, double elapsedSeconds, boolean isStored);
+  QueryEstimate estimateQuery(Prediction prediction, double elapsedSeconds, boolean isStored);
 
   /** Records that the query with {@code estimate} was accepted. */
   void recordStart(QueryEstimate estimate);

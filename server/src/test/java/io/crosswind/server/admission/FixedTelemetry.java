@@ -6,7 +6,6 @@ import io.crosswind.planner.cost.ClusterState;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.QueryEstimate;
 import io.crosswind.planner.cost.WorkModel;
-import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.telemetry.ClusterStatus;
@@ -94,7 +93,7 @@ final class FixedTelemetry implements Telemetry {
 
   @Override
   public QueryEstimate estimateQuery(
-      Plan plan, Prediction prediction, double elapsedSeconds, boolean isStored) {
+      Prediction prediction, double elapsedSeconds, boolean isStored) {
     throw new UnsupportedOperationException();
   }
 

@@ -273,9 +273,9 @@ class SharedQueryTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"current_date - 1", "date_trunc('hour', now())", "localtimestamp::date"})
-  void queriesOfOneMinuteShareTheDate(String bound) throws Exception {
+  void queriesOfOneQuarterHourShareTheDate(String bound) throws Exception {
     String sql = "SELECT count(*) FROM orders WHERE ordered_at < " + bound;
-    // On each side of the end of a minute, two queries start groups without joining one.
+    // On each side of the end of a quarter hour, two queries start groups without joining one.
     List<ApiClient.Response> queries = new ArrayList<>();
     for (int index = 0; index < 5; index++) {
       queries.add(root.postSql(sql));

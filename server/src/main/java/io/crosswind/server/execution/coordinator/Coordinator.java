@@ -3,6 +3,7 @@ package io.crosswind.server.execution.coordinator;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.algebra.Fingerprints;
+import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.QueryEstimate;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -36,6 +37,8 @@ public final class Coordinator implements QueryService, AutoCloseable {
   private static final long UNAVAILABLE_RETRY_MILLIS = 1_000;
 
   private static final Duration MAX_WARM_UP_DELAY = Duration.ofMinutes(2);
+
+  private static final Prediction NO_WORK = new Prediction(0, 0, 0, 0, Map.of());
 
   private final CoordinatorServices services;
   private final SlowStart slowStart =
@@ -227,13 +230,13 @@ public final class Coordinator implements QueryService, AutoCloseable {
       CancellationToken cancellation) {
     Instant now = Instant.ofEpochMilli(System.currentTimeMillis());
     checkAvailability();
-    GroupMember member =
-        groups.joinGroup(
+    QueryWork work =
+        groups.assignWork(
             request, now, cancellation, () -> admitWork(request, now, isStored, cancellation));
     try {
-      return saveSubmission(member, now, isStored, idempotencyKey);
+      return saveSubmission(work, now, isStored, idempotencyKey);
     } catch (RuntimeException | Error failure) {
-      member.close(GroupMember.Ending.DISCARDED);
+      work.close(QueryWork.Ending.DISCARDED);
       throw failure;
     }
   }
@@ -320,21 +323,15 @@ public final class Coordinator implements QueryService, AutoCloseable {
   }
 
   private Submission saveSubmission(
-      GroupMember member, Instant now, boolean isStored, @Nullable String idempotencyKey) {
-    PlannedQuery query = member.getQuery();
-    QueryRequest request = query.request();
+      QueryWork work, Instant now, boolean isStored, @Nullable String idempotencyKey) {
+    QueryRequest request = work.getRequest();
     List<PinnedTable> pinnedTables;
     try {
       pinnedTables = isStored ? services.catalogService().pinTables(request.query()) : List.of();
     } catch (QueryException failure) {
       throw countRefusal(failure);
     }
-    QueryEstimate estimate =
-        estimateQuery(
-            query,
-            isStored,
-            member.getGroup().getWork().join().reservation().getLinkWaitSeconds(),
-            member.getStartDelaySeconds());
+    QueryEstimate estimate = estimateWork(work, isStored);
 
     QueryReport report =
         new QueryReport(
@@ -362,12 +359,6 @@ public final class Coordinator implements QueryService, AutoCloseable {
     } catch (QueryException refusal) {
       throw countRefusal(refusal);
     }
-    // The calibration of estimates counts executions, not their members.
-    if (member.isFirst()) {
-      services.telemetry().recordStart(estimate);
-    } else {
-      QueryMetrics.recordSharedQuery();
-    }
     var saved =
         new SavedQuery(
             report,
@@ -392,23 +383,31 @@ public final class Coordinator implements QueryService, AutoCloseable {
     var _ =
         save.thenRun(
             () -> services.telemetry().recordCommit((System.nanoTime() - saveStartNanos) / 1e9));
-    QueryAttempt attempt = startAttempt(report, isStored, mark, member);
+    QueryAttempt attempt = startAttempt(report, isStored, mark, work);
+    switch (work) {
+      case GroupMember member when member.isFirst() -> calibrateEstimate(estimate, attempt, member);
+      case GroupMember _ -> QueryMetrics.recordSharedQuery();
+      case CacheHit _ -> QueryMetrics.recordCacheHit();
+    }
+    return new Submission(attempt, save);
+  }
+
+  /** The calibration counts executions, so only the first member of each is a sample. */
+  private void calibrateEstimate(QueryEstimate estimate, QueryAttempt attempt, GroupMember member) {
+    services.telemetry().recordStart(estimate);
     var _ =
         attempt
             .getPublication()
-            .thenAccept(finalReport -> {
-              if (member.isFirst()
-                  && finalReport.state() == QueryState.SUCCEEDED
-                  && finalReport.actualMs() != null
+            .thenAccept(report -> {
+              if (report.state() == QueryState.SUCCEEDED
+                  && report.actualMs() != null
                   && !attempt.hasClientPaused()
-                  && !request.options().isPlanForced()) {
+                  && !member.getRequest().options().isPlanForced()) {
                 services
                     .telemetry()
-                    .recordQuery(
-                        estimate, finalReport.actualMs() / 1e3 + member.getEarlyStartSeconds());
+                    .recordQuery(estimate, report.actualMs() / 1e3 + member.getEarlyStartSeconds());
               }
             });
-    return new Submission(attempt, save);
   }
 
   /** A cancellation during the takeover's planning has found no attempt, and is only in the log. */
@@ -424,10 +423,9 @@ public final class Coordinator implements QueryService, AutoCloseable {
   }
 
   private QueryAttempt startAttempt(
-      QueryReport savedReport, boolean isStored, FinishingMark savedMark, GroupMember member) {
+      QueryReport savedReport, boolean isStored, FinishingMark savedMark, QueryWork work) {
     QueryAttempt attempt =
-        new QueryAttempt(
-            savedReport, isStored, savedMark, member, services, groups, requestBuilder);
+        new QueryAttempt(savedReport, isStored, savedMark, work, services, groups, requestBuilder);
     directory.addAttempt(attempt);
     if (mayLoseLog()) {
       attempt.revokeFinishingMark();
@@ -478,12 +476,27 @@ public final class Coordinator implements QueryService, AutoCloseable {
     }
   }
 
+  private QueryEstimate estimateWork(QueryWork work, boolean isStored) {
+    return switch (work) {
+      case GroupMember member ->
+          estimateQuery(
+              member.getQuery(),
+              isStored,
+              member.getGroup().getWork().join().reservation().getLinkWaitSeconds(),
+              member.getStartDelaySeconds());
+      case CacheHit hit ->
+          services
+              .telemetry()
+              .estimateQuery(
+                  NO_WORK, (System.nanoTime() - hit.request().receivedNanos()) / 1e9, isStored);
+    };
+  }
+
   private QueryEstimate estimateQuery(
       PlannedQuery query, boolean isStored, double linkWaitSeconds, double startDelaySeconds) {
     return services
         .telemetry()
         .estimateQuery(
-            query.plan(),
             DeliveryTime.extendPrediction(query, isStored, linkWaitSeconds, services),
             (System.nanoTime() - query.request().receivedNanos()) / 1e9 + startDelaySeconds,
             isStored);

@@ -5,6 +5,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.execution.worker.Assignment;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.SnapshotReport;
 import java.util.List;
@@ -16,14 +17,7 @@ import org.jspecify.annotations.Nullable;
  * One query's view of its {@link QueryGroup}. Nothing that it does stops the execution while
  * another member reads. Thread-safe.
  */
-final class GroupMember {
-  /** How a member leaves. The work model learns nothing if all members are discarded. */
-  enum Ending {
-    SUCCEEDED,
-    FAILED,
-    DISCARDED
-  }
-
+final class GroupMember implements QueryWork {
   private final QueryGroup group;
   private final QueryRequest request;
   private final CoordinatorServices services;
@@ -32,6 +26,7 @@ final class GroupMember {
   private final @Nullable Reservation reservation;
 
   private volatile @Nullable CompletableFuture<?> lastReports;
+  private volatile boolean hasConfirmedProofs;
   private boolean isClosed;
 
   GroupMember(
@@ -47,6 +42,16 @@ final class GroupMember {
 
   QueryGroup getGroup() {
     return group;
+  }
+
+  @Override
+  public QueryRequest getRequest() {
+    return request;
+  }
+
+  @Override
+  public void requestStart(Assignment.QueryContext context, RetryBudget retryBudget) {
+    group.requestStart(context, retryBudget);
   }
 
   boolean isFirst() {
@@ -73,44 +78,57 @@ final class GroupMember {
         .orElse(0.0);
   }
 
-  /** Returns the fraction of the execution's work that this query accounts for. */
-  double getWorkShare() {
+  @Override
+  public double getWorkShare() {
     return 1.0 / group.findRun().map(QueryGroup.Run::memberCount).orElse(1);
   }
 
-  /** Waits for the start, and for the proofs; see {@link ProofConfirmation#awaitResponses}. */
-  List<SnapshotReport> awaitProofs(CancellationToken cancellation) {
+  @Override
+  public List<SnapshotReport> awaitProofs(CancellationToken cancellation) {
     QueryGroup.Run run = cancellation.await(group.getRun());
-    return run.confirmation().awaitResponses(run.execution()::hasReadSource, cancellation);
+    List<SnapshotReport> unconfirmed =
+        run.confirmation().awaitResponses(run.execution()::hasReadSource, cancellation);
+    hasConfirmedProofs = unconfirmed.isEmpty();
+    return unconfirmed;
   }
 
-  /** Waits for the start, and returns the rows from the first. */
-  BatchSource openResult(boolean isPrinted, CancellationToken cancellation) {
+  @Override
+  public BatchSource openResult(boolean isPrinted, CancellationToken cancellation) {
     return new ResultReader(
-        cancellation.await(group.getRun()).execution(), services.worker(), isPrinted, cancellation);
+        cancellation.await(group.getRun()).execution(),
+        services.worker(),
+        isPrinted,
+        cancellation,
+        morsels -> {
+          if (hasConfirmedProofs && request.submitter().maxStalenessMillis() > 0) {
+            group.cacheResult(morsels);
+          }
+        });
   }
 
-  /** Returns whether the execution has spent its retries, which then count for every member. */
-  boolean isRetryBudgetExhausted() {
+  @Override
+  public boolean isRetryBudgetExhausted() {
     return group.findRun().filter(run -> run.retryBudget().isExhausted()).isPresent();
   }
 
-  /** Returns the source whose schema no longer matches the catalog, if that ended the execution. */
-  Optional<String> findChangedSource() {
+  @Override
+  public Optional<String> findChangedSource() {
     return group
         .findRun()
         .flatMap(
             run -> run.execution().findChangedSource().or(run.confirmation()::findChangedSource));
   }
 
-  ExecutionSummary summarize() {
+  @Override
+  public ExecutionSummary summarize() {
     return group
         .findRun()
         .map(run -> run.execution().summarize(request.receivedNanos(), lastReports != null))
         .orElse(ExecutionSummary.EMPTY);
   }
 
-  double predictRemainingSeconds() {
+  @Override
+  public double predictRemainingSeconds() {
     Prediction prediction = group.getWork().join().query().prediction();
     return group
         .findRun()
@@ -118,11 +136,8 @@ final class GroupMember {
         .orElseGet(() -> getStartDelaySeconds() + prediction.seconds());
   }
 
-  /**
-   * Stops reading, after the last row or with {@code error}. The result completes once the reports
-   * on the stages have arrived or are late.
-   */
-  synchronized CompletableFuture<?> stopReading(@Nullable QueryError error) {
+  @Override
+  public synchronized CompletableFuture<?> stopReading(@Nullable QueryError error) {
     CompletableFuture<?> reports = lastReports;
     if (reports == null) {
       reports = group.removeReader(error);
@@ -131,13 +146,13 @@ final class GroupMember {
     return reports;
   }
 
-  /** Leaves the stages on the workers for the next attempt, if that can adopt them. */
-  void abandon() {
+  @Override
+  public void abandon() {
     group.findRun().ifPresent(run -> run.execution().abandonIfStored());
   }
 
-  /** Releases this query's part of the reservation. Only the first call has an effect. */
-  synchronized void close(Ending ending) {
+  @Override
+  public synchronized void close(Ending ending) {
     if (!isClosed) {
       isClosed = true;
       var _ = stopReading(ending == Ending.SUCCEEDED ? null : QueryAttempt.CANCELLED);

@@ -5,16 +5,20 @@ import static java.util.Objects.requireNonNull;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.admission.Reservation;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.execution.worker.Assignment;
 import io.crosswind.server.query.QueryRequest;
+import io.crosswind.server.query.SnapshotReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +47,11 @@ final class QueryGroup {
       int takeoverCount,
       SlowStart.@Nullable Permit permit) {}
 
+  /** Stores a result in the cache; see {@link ResultCache#addEntry}. */
+  interface CacheWriter {
+    void writeResult(List<Batch> batches, List<SnapshotReport> snapshots, long currentNanos);
+  }
+
   /** The started work. */
   record Run(
       Execution execution,
@@ -58,6 +67,7 @@ final class QueryGroup {
   private final CompletableFuture<Work> work = new CompletableFuture<>();
   private final CompletableFuture<Run> run = new CompletableFuture<>();
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+  private final AtomicReference<@Nullable CacheWriter> cacheWriter;
   private List<QueryGroup> predecessors;
   private volatile long scheduledNanos = System.nanoTime();
   private double maxMemberCount = Double.POSITIVE_INFINITY;
@@ -70,13 +80,18 @@ final class QueryGroup {
   private boolean hasOutcome;
   private boolean hasSucceeded;
 
-  /** {@code predecessors} are the unfinished groups of equal queries. */
+  /**
+   * {@code predecessors} are the unfinished groups of equal queries. {@code cacheWriter} is null if
+   * the result cannot be shared.
+   */
   QueryGroup(
       QueryRequest request,
       List<QueryGroup> predecessors,
+      @Nullable CacheWriter cacheWriter,
       CoordinatorServices services,
       ReportRouter reportRouter) {
     this.predecessors = predecessors;
+    this.cacheWriter = new AtomicReference<>(cacheWriter);
     this.services = services;
     this.reportRouter = reportRouter;
     user = request.user();
@@ -207,12 +222,12 @@ final class QueryGroup {
   }
 
   /** After the last member, releases the reservation and teaches the work model. */
-  void removeMember(GroupMember.Ending ending) {
+  void removeMember(QueryWork.Ending ending) {
     boolean isLearned;
     boolean isSuccess;
     synchronized (this) {
-      hasOutcome |= ending != GroupMember.Ending.DISCARDED;
-      hasSucceeded |= ending == GroupMember.Ending.SUCCEEDED;
+      hasOutcome |= ending != QueryWork.Ending.DISCARDED;
+      hasSucceeded |= ending == QueryWork.Ending.SUCCEEDED;
       if (--openCount > 0 || !work.isDone() || work.isCompletedExceptionally()) {
         return;
       }
@@ -235,6 +250,25 @@ final class QueryGroup {
     if (permit != null) {
       var _ = learning.whenComplete((_, _) -> permit.release(isSuccess));
     }
+  }
+
+  /** Stores the whole result, whose proofs are confirmed. Only the first call has an effect. */
+  void cacheResult(List<Spool.Morsel> morsels) {
+    CacheWriter writer = cacheWriter.getAndSet(null);
+    if (writer == null) {
+      return;
+    }
+    Run started = run.join();
+    List<SnapshotReport> snapshots =
+        started.execution().summarize(started.startNanos(), false).snapshots();
+    long lagMillis =
+        snapshots.stream().anyMatch(snapshot -> snapshot.replayLsn() != null)
+            ? services.config().get().limits().maxReplicaLagMs()
+            : 0;
+    writer.writeResult(
+        morsels.stream().map(morsel -> morsel.reader().get()).toList(),
+        snapshots,
+        started.startNanos() - TimeUnit.MILLISECONDS.toNanos(lagMillis));
   }
 
   Optional<Run> findRun() {

@@ -14,14 +14,20 @@ import java.util.function.Supplier;
 
 /**
  * Assigns each query of this node to a {@link QueryGroup}: the one with its {@link SharingKey} that
- * has not started, or else a new one. Thread-safe. See journal/execution-shared-queries.md.
+ * has not started, or else a new one. A query that allows it may get a cached result instead.
+ * Thread-safe. See journal/execution-shared-queries.md.
  */
 final class QueryGroups {
+  private static final int HEAP_BYTES_PER_CACHE_BYTE = 32;
+
   /** An execution reports the takeovers of its members, so their number must be equal too. */
   private record GroupKey(SharingKey sharingKey, int takeoverCount) {}
 
   private final CoordinatorServices services;
   private final ReportRouter reportRouter;
+
+  private final ResultCache cache =
+      new ResultCache(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CACHE_BYTE);
 
   /** The unfinished groups, oldest first. */
   private final ListMultimap<GroupKey, QueryGroup> groupsByKey = ArrayListMultimap.create();
@@ -32,15 +38,19 @@ final class QueryGroups {
   }
 
   /**
-   * Returns a new query's membership once its group is planned and admitted. Only the first member
-   * calls {@code planner}. The caller must close the membership.
+   * Returns a new query's cached result, or its membership once its group is planned and admitted.
+   * Only the first member calls {@code planner}. The caller must close the result.
    */
-  GroupMember joinGroup(
+  QueryWork assignWork(
       QueryRequest request,
       Instant submissionTime,
       CancellationToken cancellation,
       Supplier<QueryGroup.Work> planner) {
     Optional<GroupKey> key = createKey(request, submissionTime, 0);
+    Optional<ResultCache.Entry> cached = key.flatMap(each -> findCachedResult(each, request));
+    if (cached.isPresent()) {
+      return new CacheHit(request, cached.get(), services.admission().countQuery(request.user()));
+    }
     while (true) {
       GroupMember member = addMember(key, request, /* requiresWork= */ false);
       try {
@@ -52,10 +62,10 @@ final class QueryGroups {
           return member;
         }
       } catch (RuntimeException | Error failure) {
-        member.close(GroupMember.Ending.DISCARDED);
+        member.close(QueryWork.Ending.DISCARDED);
         throw failure;
       }
-      member.close(GroupMember.Ending.DISCARDED);
+      member.close(QueryWork.Ending.DISCARDED);
     }
   }
 
@@ -105,14 +115,26 @@ final class QueryGroups {
     }
   }
 
-  private Optional<GroupKey> createKey(
-      QueryRequest request, Instant submissionTime, int takeoverCount) {
-    if (!services
+  private boolean isSharingEnabled() {
+    return services
         .config()
         .get()
         .planner()
         .loadBalancingPolicies()
-        .contains(LoadBalancingPolicy.SHARED_QUERIES)) {
+        .contains(LoadBalancingPolicy.SHARED_QUERIES);
+  }
+
+  private Optional<ResultCache.Entry> findCachedResult(GroupKey key, QueryRequest request) {
+    try {
+      return cache.findEntry(key.sharingKey(), request);
+    } catch (StackOverflowError _) {
+      return Optional.empty();
+    }
+  }
+
+  private Optional<GroupKey> createKey(
+      QueryRequest request, Instant submissionTime, int takeoverCount) {
+    if (!isSharingEnabled()) {
       return Optional.empty();
     }
     try {
@@ -133,7 +155,7 @@ final class QueryGroups {
     } catch (StackOverflowError _) {
       // The algebra nests too deeply to be compared, so the query runs alone.
     }
-    return new QueryGroup(request, List.of(), services, reportRouter).getFirstMember();
+    return new QueryGroup(request, List.of(), null, services, reportRouter).getFirstMember();
   }
 
   private synchronized GroupMember addMember(
@@ -145,7 +167,14 @@ final class QueryGroups {
         return member.get();
       }
     }
-    var group = new QueryGroup(request, List.copyOf(groups), services, reportRouter);
+    var group =
+        new QueryGroup(
+            request,
+            List.copyOf(groups),
+            (batches, snapshots, currentNanos) ->
+                cache.addEntry(key.sharingKey(), request, batches, snapshots, currentNanos),
+            services,
+            reportRouter);
     groups.add(group);
     var _ =
         group

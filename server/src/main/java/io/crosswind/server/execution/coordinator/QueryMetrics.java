@@ -46,6 +46,10 @@ final class QueryMetrics {
     PLANNING_TIME.record(elapsedNanos, TimeUnit.NANOSECONDS);
   }
 
+  static void recordCacheHit() {
+    Metrics.counter("crosswind.cached.queries").increment();
+  }
+
   static void recordSharedQuery() {
     Metrics.counter("crosswind.shared.queries").increment();
   }

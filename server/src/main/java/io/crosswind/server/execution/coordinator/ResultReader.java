@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class ResultReader implements BatchSource {
   private final Worker worker;
   private final CancellationToken readerCancellation;
   private final CancellationToken queryCancellation;
+  private final Consumer<List<Spool.Morsel>> wholeResultListener;
   private final boolean isPrinted;
   private @Nullable BatchSource source;
 
@@ -39,12 +41,20 @@ final class ResultReader implements BatchSource {
 
   /** If {@code isPrinted}, the rows are converted to text; see {@link ResultDecoder}. */
   ResultReader(Execution execution, Worker worker, boolean isPrinted) {
-    this(execution, worker, isPrinted, new CancellationToken());
+    this(execution, worker, isPrinted, new CancellationToken(), _ -> {});
   }
 
-  /** {@code queryCancellation} stops this reader, and no other of the execution. */
+  /**
+   * {@code queryCancellation} stops this reader, and no other of the execution. {@code
+   * wholeResultListener} gets a result that is small enough to be withheld whole.
+   */
   ResultReader(
-      Execution execution, Worker worker, boolean isPrinted, CancellationToken queryCancellation) {
+      Execution execution,
+      Worker worker,
+      boolean isPrinted,
+      CancellationToken queryCancellation,
+      Consumer<List<Spool.Morsel>> wholeResultListener) {
+    this.wholeResultListener = wholeResultListener;
     this.queryCancellation = queryCancellation;
     this.isPrinted = isPrinted;
     this.execution = execution;
@@ -70,9 +80,11 @@ final class ResultReader implements BatchSource {
     Prefix prefix = readPrefix(view.streamIds(), addQueryCancellation(view.cancellation()));
     List<Integer> indexes = IntStream.range(0, view.streamIds().size()).boxed().toList();
     if (prefix.isWhole()) {
-      return execution.pinStreams(view, indexes, readerCancellation)
-          ? new ResultDecoder(prefix.morsels()::poll, isPrinted, new CancellationToken())
-          : null;
+      if (!execution.pinStreams(view, indexes, readerCancellation)) {
+        return null;
+      }
+      wholeResultListener.accept(List.copyOf(prefix.morsels()));
+      return new ResultDecoder(prefix.morsels()::poll, isPrinted, new CancellationToken());
     }
     execution.awaitRecovery(readerCancellation);
     if (!execution.pinStreams(view, List.of(), readerCancellation)) {

@@ -17,7 +17,6 @@ import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.ResultColumn;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -131,13 +130,12 @@ record SharingKey(
   }
 
   /**
-   * The offset of a zone without digits in its name is whole minutes; any other is whole seconds.
+   * Today's offset of a zone without digits in its name is a multiple of 15 minutes. That of any
+   * other is whole seconds.
    */
   private static Instant truncateTime(Instant time, SessionSettings settings) {
-    return time.truncatedTo(
-        settings.timeZone().chars().anyMatch(Character::isDigit)
-            ? ChronoUnit.SECONDS
-            : ChronoUnit.MINUTES);
+    long stepSeconds = settings.timeZone().chars().anyMatch(Character::isDigit) ? 1 : 15 * 60;
+    return Instant.ofEpochSecond(time.getEpochSecond() / stepSeconds * stepSeconds);
   }
 
   private static boolean hasRelativeTimeParameter(QueryRequest request) {

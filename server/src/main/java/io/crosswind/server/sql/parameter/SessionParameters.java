@@ -31,6 +31,7 @@ public record SessionParameters(Map<String, String> values, Map<String, String> 
   public static final String DEFAULT_READ_ONLY = "default_transaction_read_only";
   public static final String NOTICES = "crosswind.notices";
   public static final String SKIP_UNREACHABLE = "crosswind.skip_unreachable_partitions";
+  public static final String MAX_STALENESS = "crosswind.max_staleness_ms";
   public static final String DISABLED_REWRITES = "crosswind.disabled_rewrites";
   public static final String RANDOM_PLAN_SEED = "crosswind.random_plan_seed";
   public static final String FORCE_SWITCHES = "crosswind.force_switches";
@@ -82,6 +83,7 @@ public record SessionParameters(Map<String, String> values, Map<String, String> 
             .put("default_transaction_read_only", "on")
             .put(NOTICES, "on")
             .put(SKIP_UNREACHABLE, "off")
+            .put(MAX_STALENESS, "0")
             .put(DISABLED_REWRITES, "")
             .put(RANDOM_PLAN_SEED, "0")
             .put(FORCE_SWITCHES, "off")
@@ -174,6 +176,10 @@ public record SessionParameters(Map<String, String> values, Map<String, String> 
     String unit = timeout.replaceFirst("\\d+", "");
     long count = Long.parseLong(timeout, 0, timeout.length() - unit.length(), 10);
     return count * Objects.requireNonNull(MILLIS_BY_UNIT.get(unit));
+  }
+
+  public long getMaxStalenessMillis() {
+    return Long.parseLong(getValue(MAX_STALENESS));
   }
 
   public boolean skipsUnreachablePartitions() {

@@ -1,6 +1,7 @@
 package io.crosswind.server.sql.session;
 
 import com.google.common.base.Ascii;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -56,6 +57,14 @@ final class ParameterRules {
           throw ParameterValues.createValueError(name, "an integer", value);
         }
         yield value;
+      }
+      case SessionParameters.MAX_STALENESS -> {
+        Integer millis = Ints.tryParse(value);
+        if (millis == null || millis < 0) {
+          throw ParameterValues.createValueError(
+              name, "an integer from 0 to " + Integer.MAX_VALUE, value);
+        }
+        yield millis.toString();
       }
       case "client_encoding" -> ParameterValues.normalizeEncoding(value);
       case "transaction_isolation", "default_transaction_isolation" -> {

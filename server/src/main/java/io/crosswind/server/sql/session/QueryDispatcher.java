@@ -7,6 +7,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.StalenessDefaults;
 import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.migration.UnrecordedGrantCheck;
@@ -123,7 +124,8 @@ public final class QueryDispatcher {
                 parameterValues,
                 receivedNanos,
                 new CancellationToken()));
-    return queryService.submitQuery(attachSubmitter("query", client, request), idempotencyKey);
+    return queryService.submitQuery(
+        attachSubmitter("query", client, request, session.getMaxStalenessMillis()), idempotencyKey);
   }
 
   /** Returns the report of a query that the client may see, after waiting for a final state. */
@@ -241,6 +243,11 @@ public final class QueryDispatcher {
     var parameters =
         SessionParameters.createDefault(
             createDefaultSettings(), serverVersion.get(), client.userName());
+    StalenessDefaults defaults = config.get().limits().stalenessDefaults();
+    if (!defaults.equals(StalenessDefaults.NONE)) {
+      long millis = defaults.getMillis(client.userName(), accessControl.getUser(client).groups());
+      parameters = parameters.withValue(SessionParameters.MAX_STALENESS, Long.toString(millis));
+    }
     for (Map.Entry<String, String> assignment : assignments) {
       String name = Ascii.toLowerCase(assignment.getKey());
       parameters =
@@ -276,7 +283,9 @@ public final class QueryDispatcher {
           cancellation);
     }
     RunningQuery running =
-        queryService.startQuery(attachSubmitter("query", client, authorized), cancellation);
+        queryService.startQuery(
+            attachSubmitter("query", client, authorized, portal.parameters.getMaxStalenessMillis()),
+            cancellation);
     if (portal.forwardsRowText && !request.origin().context().isTableInput()) {
       running.allowRestoredRowTypes();
     }
@@ -313,15 +322,19 @@ public final class QueryDispatcher {
       recordQuery("explain", client, request.query(), "");
     }
     return queryService.explainQuery(
-        attachSubmitter("explain_analyze", client, authorized), isAnalyze, cancellation);
+        attachSubmitter("explain_analyze", client, authorized, /* maxStalenessMillis= */ 0),
+        isAnalyze,
+        cancellation);
   }
 
   /** The coordinator records {@code event} once the query has an ID, before it saves the query. */
-  private QueryRequest attachSubmitter(String event, Client client, QueryRequest request) {
+  private QueryRequest attachSubmitter(
+      String event, Client client, QueryRequest request, long maxStalenessMillis) {
     return request.withSubmitter(
         new Submitter(
             accessControl.getUser(client).describeAccess(request.query().relations()),
-            id -> recordQuery(event, client, request.query(), id)));
+            id -> recordQuery(event, client, request.query(), id),
+            maxStalenessMillis));
   }
 
   private void recordQuery(String event, Client client, AnalyzedQuery query, String id) {
