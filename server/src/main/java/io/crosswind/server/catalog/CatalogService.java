@@ -61,6 +61,7 @@ public final class CatalogService implements AutoCloseable {
   private final StateStore store;
   private Set<String> loggedWarnings = Set.of();
   private final SourceProbe sourceProbe;
+  private final ProofChecker proofChecker;
   private final ReplicaInspector replicas;
   private final ConfigHistory configHistory = new ConfigHistory();
   private final Map<String, SourceState> states = new ConcurrentHashMap<>();
@@ -121,6 +122,11 @@ public final class CatalogService implements AutoCloseable {
             gateway,
             source ->
                 Optional.ofNullable(states.get(source)).map(SourceState::checks).orElse(List.of()));
+    proofChecker = new ProofChecker(membership, exchange, sourceProbe, shutdown);
+    ProofReader.serveRequests(
+        exchange,
+        gateway,
+        source -> Optional.ofNullable(watchers.get(source)).ifPresent(SourceWatcher::requestPoll));
     for (SourceConfig source : config.sources()) {
       store.loadState(source.name()).ifPresent(state -> states.put(source.name(), state));
     }
@@ -145,6 +151,10 @@ public final class CatalogService implements AutoCloseable {
 
   public SourceProbe getSourceProbe() {
     return sourceProbe;
+  }
+
+  public ProofChecker getProofChecker() {
+    return proofChecker;
   }
 
   /** Calls {@code listener} now and with each later catalog. */

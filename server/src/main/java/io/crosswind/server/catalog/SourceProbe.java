@@ -62,7 +62,7 @@ public final class SourceProbe {
   private static final Duration PING_TIMEOUT = PROOF_FAILOVER_TIMEOUT.minus(PING_DELAY);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration IMPORT_CONNECTION_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
 
   /** A login takes one of the server's connections, so a node reuses its outcome for this long. */
   private static final Duration LOGIN_INTERVAL = Duration.ofSeconds(1);
@@ -187,6 +187,14 @@ public final class SourceProbe {
         .map(Instant::ofEpochMilli);
   }
 
+  void recordConfirmation(String source, List<TableVersion> tables, long sentEpochMillis) {
+    for (TableVersion table : tables) {
+      confirmationEpochMillis
+          .asMap()
+          .merge(new ProvenTable(source, table), sentEpochMillis, Math::max);
+    }
+  }
+
   private long getProofEpochMillis(ProvenTable table) {
     return checksBySource.apply(table.source()).stream()
         .filter(check ->
@@ -232,15 +240,7 @@ public final class SourceProbe {
                               return ping.join();
                             });
                     if (response.isReachable() && response.change() == null) {
-                      request
-                          .tables()
-                          .forEach(table ->
-                              confirmationEpochMillis
-                                  .asMap()
-                                  .merge(
-                                      new ProvenTable(request.source(), table),
-                                      sentEpochMillis,
-                                      Math::max));
+                      recordConfirmation(request.source(), request.tables(), sentEpochMillis);
                     }
                     return response;
                   } finally {
@@ -333,11 +333,7 @@ public final class SourceProbe {
       }
       Duration callTimeout = Collections.min(List.of(remaining, CALL_TIMEOUT));
       Optional<Response> response =
-          currentGateway.flatMap(node ->
-              exchange
-                  .call(node, request, Response.class, callTimeout)
-                  .handle((received, _) -> Optional.ofNullable(received))
-                  .join());
+          currentGateway.flatMap(node -> callWhileGateway(node, request, callTimeout));
       if (response.isPresent()) {
         if (response.get().isReachable()
             || !isGatewayCutOff(currentGateway.orElseThrow(), request.server(), ping, login)) {
@@ -351,6 +347,21 @@ public final class SourceProbe {
         waitNanos += Math.min(System.nanoTime() - startNanos, CALL_TIMEOUT.toNanos());
       }
     }
+  }
+
+  /** Returns empty if the call fails, or as soon as {@code node} has a successor. */
+  private Optional<Response> callWhileGateway(String node, Request request, Duration timeout) {
+    CompletableFuture<Optional<Response>> response =
+        exchange
+            .call(node, request, Response.class, timeout)
+            .handle((received, _) -> Optional.ofNullable(received));
+    while (!Timeouts.completeOnTimeout(response.thenApply(_ -> true), false, RETRY_INTERVAL)
+        .join()) {
+      if (!membership.findGateway(request.server()).orElse(node).equals(node)) {
+        return Optional.empty();
+      }
+    }
+    return response.join();
   }
 
   /** Throws if this node is not, or no longer, the server's gateway. */

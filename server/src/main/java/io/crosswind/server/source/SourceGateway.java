@@ -128,6 +128,11 @@ public final class SourceGateway implements AutoCloseable {
         });
   }
 
+  /** Returns the server's session, if this node is its gateway and has one. Does not block. */
+  public Optional<ServerSession> findSession(String serverName) {
+    return Optional.ofNullable(servers.get(serverName)).flatMap(OwnedServer::findSession);
+  }
+
   /** See {@link SourceDriver#pingServer}. This node need not be the server's gateway. */
   public boolean pingServer(String serverName, Duration timeout) {
     return getConfig().listServers().stream()

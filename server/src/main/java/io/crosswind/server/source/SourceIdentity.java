@@ -9,6 +9,7 @@ import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ServerConfig;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Compares the database that a plan means by a source's name with the one that a gateway reads. */
 public final class SourceIdentity {
@@ -49,6 +50,14 @@ public final class SourceIdentity {
                       .formatted(node, source))
               .withKind(QueryError.Kind.SCHEMA_CHANGED));
     }
+  }
+
+  /** Returns whether {@link #checkIdentity} accepts a node that has {@code actual}. */
+  public static boolean isSameDatabase(
+      SourceProfile.Identity expected, SourceProfile.@Nullable Identity actual) {
+    return actual != null
+        && actual.address().equals(expected.address())
+        && (actual.role().equals(expected.role()) || actual.tablesHash() == expected.tablesHash());
   }
 
   private static int hashTables(ClusterConfig config) {

@@ -30,6 +30,7 @@ import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.cluster.membership.Membership;
+import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.PinnedTable;
 import io.crosswind.server.config.TableConfig;
@@ -40,7 +41,9 @@ import io.crosswind.server.local.process.LocalOptions;
 import io.crosswind.server.postgres.TestPostgres;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.RestoredCatalog;
+import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.source.FakeMembership;
+import io.crosswind.server.source.PartitionProof;
 import io.crosswind.server.source.ServerSession;
 import io.crosswind.server.source.SourceDriver;
 import io.crosswind.server.source.SourceGateway;
@@ -72,7 +75,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.slf4j.LoggerFactory;
 
 /** Node n0 is the gateway of sources a and b, and the assertions read the catalog of node n1. */
@@ -440,11 +442,49 @@ class CatalogServiceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a timeout distinguishes an outage from a failed gateway",
-      withExceptions = AssertionError.class)
   void outageOfARegionDelaysAProofByUnderASecond() throws Exception {
-    assertSilentSourceIsUnreachableWithin(Duration.ofSeconds(1));
+    try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      ClusterConfig config =
+          TestConfigs.createConfig(
+              directory,
+              2,
+              "sources: [{name: a, region: r0, url: 'postgresql://reader@127.0.0.1:%d/a'}]\n"
+                  .formatted(silent.getLocalPort()));
+      CatalogService service = startNode(config, "n1", createMembership(config, () -> false));
+      assertThat(checkStaleProof(service, config))
+          .succeedsWithin(Duration.ofSeconds(1))
+          .isEqualTo(List.of(SnapshotReport.ofProof("a", null)));
+      assertThat(service.getProofChecker().isSilent("a")).isTrue();
+    }
+  }
+
+  @Test
+  void sourceThatAnswersPingsKeepsNoProofWhileItHasNoGateway() throws Exception {
+    ClusterConfig config = createConfig("b", TABLES);
+    var hasGateway = new AtomicBoolean();
+    startNode(config, "n0");
+    CompletableFuture<List<SnapshotReport>> lastProofs =
+        checkStaleProof(startNode(config, "n1", createMembership(config, hasGateway::get)), config);
+    Thread.sleep(2_000);
+    hasGateway.set(true);
+    assertThatThrownBy(lastProofs::join).hasMessageContaining("was altered or dropped");
+  }
+
+  /** Returns the last proofs that a query keeps whose proof of source a has the wrong hash. */
+  private static CompletableFuture<List<SnapshotReport>> checkStaleProof(
+      CatalogService service, ClusterConfig config) {
+    SourceProbe.Request request = createStaleRequest(config);
+    PendingProofs pending =
+        service
+            .getProofChecker()
+            .startCheck(
+                new ProofReader.SourceProofs(
+                    "a",
+                    request.identity(),
+                    List.of(new PartitionProof(request.tables().getFirst(), List.of(), 0))));
+    return CompletableFuture.supplyAsync(
+        () -> pending.awaitResponses(_ -> false, new CancellationToken()),
+        Thread::startVirtualThread);
   }
 
   private void assertSilentSourceIsUnreachableWithin(Duration timeout) throws IOException {
@@ -607,14 +647,17 @@ class CatalogServiceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a hanging login counts as a slow one until it has timed out at every node",
-      withExceptions = AssertionError.class)
   void proofIsNotAwaitedLongWhenLoginsBeginToHang() throws Exception {
     var loginTimeout = new CompletableFuture<Boolean>();
     SourceDriver driver = createRejectedDriver("08001", loginTimeout::join);
     try {
-      assertThat(requestProof(driver, driver)).succeedsWithin(Duration.ofSeconds(6));
+      ClusterConfig config = createConfig("b", TABLES);
+      startNode(config, "n0", new FakeMembership(config, "n0", "n0", 1), driver);
+      CatalogService service =
+          startNode(config, "n1", new FakeMembership(config, "n1", "n0", 1), driver);
+      assertThat(checkStaleProof(service, config))
+          .succeedsWithin(Duration.ofSeconds(6))
+          .isEqualTo(List.of(SnapshotReport.ofProof("a", null)));
     } finally {
       loginTimeout.complete(true);
     }
@@ -639,6 +682,55 @@ class CatalogServiceTest {
           }
           return invokeMethod(method, driver, arguments);
         });
+  }
+
+  @Test
+  void readsOfASourceDoNotGrowWithTheRateOfChecks() throws Exception {
+    server.executeScript("a", "ALTER TABLE orders ADD CHECK (region = 'eu')");
+    ClusterConfig config = createConfig("b", TABLES);
+    var driver = new PostgresDriver(_ -> null);
+    var readCount = new AtomicInteger();
+    SourceDriver countingDriver =
+        Reflection.newProxy(
+            SourceDriver.class,
+            (_, method, arguments) -> {
+              Object result = invokeMethod(method, driver, arguments);
+              return !(result instanceof ServerSession session)
+                  ? result
+                  : Reflection.newProxy(
+                      ServerSession.class,
+                      (_, sessionMethod, sessionArguments) -> {
+                        if (sessionMethod.getName().equals("readDefinitionHashes")) {
+                          readCount.incrementAndGet();
+                        }
+                        return invokeMethod(sessionMethod, session, sessionArguments);
+                      });
+            });
+    CatalogService service =
+        startNode(config, "n0", new FakeMembership(config, "n0", "n0", 1), countingDriver);
+    ProofChecker checker = service.getProofChecker();
+    waitUntil(
+        () -> checker.mapProofs(service.getCatalog(), Set.of(ORDERS), config).containsKey("a"));
+    Catalog catalog = service.getCatalog();
+    Supplier<PendingProofs> check = () -> checker.startCheck(catalog, Set.of(ORDERS), config);
+
+    long startNanos = System.nanoTime();
+    List<PendingProofs> checks = new ArrayList<>();
+    for (int index = 0; index < 2_000; index++) {
+      checks.add(check.get());
+      Thread.sleep(1);
+    }
+    checks.forEach(pending ->
+        assertThat(pending.awaitResponses(_ -> false, new CancellationToken())).isEmpty());
+    // 50 reads a second, and as many again that the limiter has saved.
+    assertThat(readCount.get()).isBetween(1, 52 + (int) ((System.nanoTime() - startNanos) / 2e7));
+
+    // The catalog is not refreshed, so only the gateway's reads distinguish these changes.
+    server.executeScript("a", "ALTER TABLE orders ADD weight int");
+    assertThat(check.get().awaitResponses(_ -> false, new CancellationToken())).isEmpty();
+    server.executeScript("a", "ALTER TABLE orders DROP CONSTRAINT orders_region_check");
+    assertThatThrownBy(() -> check.get().awaitResponses(_ -> false, new CancellationToken()))
+        .hasMessageContaining("was altered or dropped");
   }
 
   @Test

@@ -1,0 +1,219 @@
+package io.crosswind.server.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Maps;
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.catalog.ProofReader.BatchRequest;
+import io.crosswind.server.catalog.ProofReader.BatchResponse;
+import io.crosswind.server.catalog.ProofReader.SourceProofs;
+import io.crosswind.server.cluster.membership.Membership;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.source.PartitionProof;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+
+/**
+ * Asks each gateway, in one call, to confirm the proofs of a query's partitions. The gateway keeps
+ * the list of proofs, so the size of a call does not grow with the sources.
+ */
+public final class ProofChecker {
+  private static final double MAX_ROUNDS_PER_SECOND = 200;
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
+  private static final int MAX_CACHED_SOURCE_COUNT = 100_000;
+  private static final int MAX_TABLE_SET_COUNT = 256;
+
+  /** The sources of one gateway. Has identity equality. */
+  static final class Batch {
+    /** Empty for the sources that have no gateway. */
+    final Optional<String> gateway;
+
+    final Map<String, SourceProofs> proofsBySource;
+    private final long id;
+    private volatile boolean isDefined;
+
+    private Batch(long id, BatchKey key) {
+      this.id = id;
+      gateway = key.gateway();
+      proofsBySource = Maps.uniqueIndex(key.sources(), SourceProofs::source);
+    }
+  }
+
+  private record BatchKey(Optional<String> gateway, List<SourceProofs> sources) {}
+
+  /** {@code batches} follow the gateways of {@code membershipVersion}. */
+  private record ProofSet(
+      ClusterConfig config,
+      long membershipVersion,
+      Map<String, List<PartitionProof>> proofsBySource,
+      List<Batch> batches) {}
+
+  private final Membership membership;
+  private final Exchange exchange;
+  private final SourceProbe probe;
+  private final SilentSources silentSources;
+  private final long incarnation = ThreadLocalRandom.current().nextLong();
+  private final AtomicLong lastBatchId = new AtomicLong();
+  private final AtomicLong membershipVersion = new AtomicLong();
+  private final PacedRounds<Batch, BatchResponse> rounds =
+      new PacedRounds<>(MAX_ROUNDS_PER_SECOND, batches -> Maps.toMap(batches, this::sendBatch));
+  private final Cache<Catalog, Cache<Set<TableName>, ProofSet>> proofSets =
+      Caffeine.newBuilder().weakKeys().maximumSize(16).executor(Runnable::run).build();
+
+  /** Lets a batch keep its ID across catalogs that differ only in statistics or other sources. */
+  private final Cache<BatchKey, Batch> batches =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_SOURCE_COUNT)
+          .<BatchKey, Batch>weigher((key, _) -> key.sources().size())
+          .expireAfterAccess(Duration.ofMinutes(10))
+          .executor(Runnable::run)
+          .build();
+
+  ProofChecker(
+      Membership membership, Exchange exchange, SourceProbe probe, CancellationToken shutdown) {
+    this.membership = membership;
+    this.exchange = exchange;
+    this.probe = probe;
+    silentSources = new SilentSources(membership, exchange, shutdown);
+    membership.addListener(membershipVersion::incrementAndGet);
+  }
+
+  /** Returns, by source, the proofs of the partitions of {@code tables}. */
+  public Map<String, List<PartitionProof>> mapProofs(
+      Catalog catalog, Set<TableName> tables, ClusterConfig config) {
+    return getProofSet(catalog, tables, config).proofsBySource();
+  }
+
+  /** Returns whether no query waits for {@code source}, because it answers no node. */
+  public boolean isSilent(String source) {
+    return silentSources.isSilent(source);
+  }
+
+  /** Starts to confirm the {@link #mapProofs} by reads that follow this call. Does not block. */
+  public PendingProofs startCheck(Catalog catalog, Set<TableName> tables, ClusterConfig config) {
+    return startCheck(getProofSet(catalog, tables, config).batches());
+  }
+
+  PendingProofs startCheck(SourceProofs source) {
+    return startCheck(createBatches(List.of(source)));
+  }
+
+  private PendingProofs startCheck(List<Batch> checkedBatches) {
+    return new PendingProofs(
+        Maps.toMap(checkedBatches, rounds::requestResult), membership, probe, silentSources);
+  }
+
+  private ProofSet getProofSet(Catalog catalog, Set<TableName> tables, ClusterConfig config) {
+    Set<TableName> partitionedTables =
+        tables.stream()
+            .filter(name ->
+                Optional.ofNullable(catalog.tables().get(name))
+                    .filter(table -> table.partitionColumn() != null)
+                    .isPresent())
+            .collect(Collectors.toUnmodifiableSet());
+    long version = membershipVersion.get();
+    return proofSets
+        .get(
+            catalog,
+            _ ->
+                Caffeine.newBuilder()
+                    .maximumSize(MAX_TABLE_SET_COUNT)
+                    .executor(Runnable::run)
+                    .build())
+        .asMap()
+        .compute(
+            partitionedTables,
+            (_, cached) ->
+                cached != null
+                        && cached.membershipVersion() == version
+                        && cached.config().equals(config)
+                    ? cached
+                    : createProofSet(catalog, partitionedTables, config, version));
+  }
+
+  private ProofSet createProofSet(
+      Catalog catalog, Set<TableName> tables, ClusterConfig config, long version) {
+    Map<String, List<PartitionProof>> proofsBySource = new HashMap<>();
+    List<SourceProofs> sources = new ArrayList<>();
+    SourceProbe.mapProvenPartitions(catalog, tables, config)
+        .forEach((source, versions) -> {
+          List<PartitionProof> proofs = probe.listProofs(source, versions);
+          proofsBySource.put(source, proofs);
+          sources.add(
+              new SourceProofs(
+                  source, requireNonNull(catalog.sources().get(source)).identity(), proofs));
+        });
+    return new ProofSet(config, version, Map.copyOf(proofsBySource), createBatches(sources));
+  }
+
+  private List<Batch> createBatches(List<SourceProofs> sources) {
+    return sources.stream()
+        .collect(Collectors.groupingBy(entry -> membership.findGateway(entry.source())))
+        .entrySet()
+        .stream()
+        .map(group ->
+            batches.get(
+                new BatchKey(group.getKey(), group.getValue()),
+                key -> new Batch(lastBatchId.incrementAndGet(), key)))
+        .toList();
+  }
+
+  private CompletableFuture<BatchResponse> sendBatch(Batch batch) {
+    if (batch.gateway.isEmpty()) {
+      return CompletableFuture.completedFuture(BatchResponse.UNKNOWN);
+    }
+    long sentEpochMillis = System.currentTimeMillis();
+    return callGateway(batch, !batch.isDefined)
+        .thenCompose(response ->
+            response.isBatchKnown()
+                ? CompletableFuture.completedFuture(response)
+                : callGateway(batch, true))
+        .thenApply(response -> {
+          batch.isDefined = response.isBatchKnown();
+          if (response.isBatchKnown()) {
+            recordResponse(batch, response, sentEpochMillis);
+          }
+          return response;
+        })
+        .exceptionally(_ -> BatchResponse.UNKNOWN);
+  }
+
+  private CompletableFuture<BatchResponse> callGateway(Batch batch, boolean needsDefinition) {
+    return exchange.call(
+        batch.gateway.orElseThrow(),
+        new BatchRequest(
+            incarnation,
+            batch.id,
+            needsDefinition ? List.copyOf(batch.proofsBySource.values()) : List.of()),
+        BatchResponse.class,
+        CALL_TIMEOUT);
+  }
+
+  private void recordResponse(Batch batch, BatchResponse response, long sentEpochMillis) {
+    response.disconnectedSources().forEach(silentSources::recordDisconnection);
+    Set<String> lateSources = Set.copyOf(response.lateSources());
+    Set<String> changedSources = Set.copyOf(response.changedSources());
+    batch.proofsBySource.forEach((source, entry) -> {
+      if (lateSources.contains(source)) {
+        silentSources.suspectSource(source);
+      } else if (!changedSources.contains(source)) {
+        silentSources.recordAnswer(source);
+        probe.recordConfirmation(source, entry.listTables(), sentEpochMillis);
+      }
+    });
+  }
+}

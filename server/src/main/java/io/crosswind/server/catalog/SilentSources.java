@@ -1,0 +1,183 @@
+package io.crosswind.server.catalog;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.server.cluster.membership.Membership;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.Timeouts;
+import io.crosswind.server.config.NodeConfig;
+import io.crosswind.server.exchange.Exchange;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Knows the sources that answer no node, so that no query waits for their proofs. A source that
+ * answers any node is never silent, whatever has happened to its gateway.
+ */
+final class SilentSources {
+  /** Covers a TCP handshake and one more round trip on the longest link. */
+  private static final Duration PING_TIMEOUT = Duration.ofMillis(550);
+
+  /** How long a source that answers pings has had no session before its logins are tested. */
+  private static final Duration LOGIN_DELAY = Duration.ofMillis(1_500);
+
+  private static final Duration LOGIN_TIMEOUT = Duration.ofMillis(2_500);
+
+  /** A timeout that fires later than this proves a pause of this node, and nothing else. */
+  private static final Duration MAX_TIMER_DELAY = Duration.ofMillis(100);
+
+  /** Limits the pings of a source that refuses connections. */
+  private static final Duration MIN_SILENT_PING_INTERVAL = Duration.ofMillis(250);
+
+  /** Limits the pings of a source that is only slow. */
+  private static final Duration ANSWERED_PING_INTERVAL = Duration.ofMillis(500);
+
+  /** A silent source is watched until no query has asked about it for this long. */
+  private static final Duration WATCH_RETENTION = Duration.ofMinutes(10);
+
+  private enum Outcome {
+    ANSWERED,
+    SILENT,
+    UNKNOWN
+  }
+
+  private static final class Watch {
+    private volatile boolean isSilent;
+    private volatile boolean lacksPingAnswer;
+    private volatile long lastUseNanos = System.nanoTime();
+  }
+
+  private final Membership membership;
+  private final Exchange exchange;
+  private final CancellationToken shutdown;
+  private final Map<String, Watch> watches = new ConcurrentHashMap<>();
+
+  /** When each source's gateway first reported that it has no session, since its last answer. */
+  private final Cache<String, Long> disconnectionNanos =
+      Caffeine.newBuilder().expireAfterWrite(WATCH_RETENTION).executor(Runnable::run).build();
+
+  private final Cache<String, Boolean> recentAnswers =
+      Caffeine.newBuilder().expireAfterWrite(Duration.ofSeconds(5)).executor(Runnable::run).build();
+
+  SilentSources(Membership membership, Exchange exchange, CancellationToken shutdown) {
+    this.membership = membership;
+    this.exchange = exchange;
+    this.shutdown = shutdown;
+  }
+
+  boolean isSilent(String source) {
+    Watch watch = watches.get(source);
+    if (watch == null) {
+      return false;
+    }
+    watch.lastUseNanos = System.nanoTime();
+    return watch.isSilent;
+  }
+
+  /**
+   * Tests whether all of {@code sources} are silent. One that has recently answered stands for the
+   * others, so that a congested link does not carry the pings of a whole region.
+   */
+  void suspectAll(List<String> sources) {
+    sources.stream()
+        .filter(recentAnswers.asMap()::containsKey)
+        .findFirst()
+        .map(List::of)
+        .orElse(sources)
+        .forEach(this::suspectSource);
+  }
+
+  /** Tests {@code source} until it answers, unless such a test is running or has just ended. */
+  void suspectSource(String source) {
+    watches.computeIfAbsent(
+        source,
+        _ -> {
+          var watch = new Watch();
+          Thread.startVirtualThread(() -> watchSource(source, watch));
+          return watch;
+        });
+  }
+
+  /** Notes that the gateway of {@code source} is alive, and has no session with it. */
+  void recordDisconnection(String source) {
+    disconnectionNanos.asMap().putIfAbsent(source, System.nanoTime());
+  }
+
+  /** Notes that {@code source} has answered its gateway. */
+  void recordAnswer(String source) {
+    disconnectionNanos.invalidate(source);
+    Watch watch = watches.get(source);
+    if (watch != null && watch.isSilent) {
+      watches.remove(source, watch);
+    }
+  }
+
+  private void watchSource(String source, Watch watch) {
+    try {
+      while (!shutdown.isCancelled()
+          && watch.equals(watches.get(source))
+          && System.nanoTime() - watch.lastUseNanos < WATCH_RETENTION.toNanos()) {
+        long startNanos = System.nanoTime();
+        Outcome outcome = testSource(source, watch);
+        watch.isSilent = outcome == Outcome.SILENT;
+        recentAnswers.asMap().compute(source, (_, _) -> outcome == Outcome.ANSWERED ? true : null);
+        if (outcome == Outcome.ANSWERED) {
+          Uninterruptibles.sleepUninterruptibly(ANSWERED_PING_INTERVAL);
+          return;
+        }
+        Uninterruptibles.sleepUninterruptibly(
+            MIN_SILENT_PING_INTERVAL.minusNanos(System.nanoTime() - startNanos));
+      }
+    } finally {
+      watches.remove(source, watch);
+    }
+  }
+
+  /** A proxy without a backend answers pings, and neither accepts nor rejects a login. */
+  private Outcome testSource(String source, Watch watch) {
+    Outcome ping = askNodes(new SourceProbe.PingRequest(source, false), PING_TIMEOUT);
+    if (ping != Outcome.ANSWERED) {
+      watch.lacksPingAnswer = true;
+      return ping;
+    }
+    if (watch.lacksPingAnswer) {
+      // The source has just returned, and its gateway needs time to log in.
+      disconnectionNanos.invalidate(source);
+    }
+    Long lateNanos = disconnectionNanos.getIfPresent(source);
+    if (lateNanos == null || System.nanoTime() - lateNanos < LOGIN_DELAY.toNanos()) {
+      return ping;
+    }
+    return askNodes(new SourceProbe.PingRequest(source, true), LOGIN_TIMEOUT);
+  }
+
+  /** Returns at the first answer. A rejected login is an answer, and a refused ping is none. */
+  private Outcome askNodes(SourceProbe.PingRequest request, Duration timeout) {
+    long startNanos = System.nanoTime();
+    var hasAnswer = new CompletableFuture<Boolean>();
+    CompletableFuture<?>[] calls =
+        membership.listNodes().stream()
+            .map(NodeConfig::id)
+            .filter(membership::isAlive)
+            .map(node ->
+                exchange
+                    .call(node, request, SourceProbe.Response.class, timeout)
+                    .thenAccept(response -> {
+                      if (response.isReachable() || request.needsLogin()) {
+                        hasAnswer.complete(true);
+                      }
+                    }))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ = CompletableFuture.allOf(calls).handle((_, _) -> hasAnswer.complete(false));
+    if (Timeouts.completeOnTimeout(hasAnswer, false, timeout).join()) {
+      return Outcome.ANSWERED;
+    }
+    return System.nanoTime() - startNanos > timeout.plus(MAX_TIMER_DELAY).toNanos()
+        ? Outcome.UNKNOWN
+        : Outcome.SILENT;
+  }
+}
