@@ -239,17 +239,24 @@ final class SourceWatcher implements AutoCloseable {
       SchemaReader.SchemaDigest current =
           readSchema(reader -> reader.readDigest(config.get().planner().trustsStatistics()));
       SourceSchema imported = schema;
-      if (imported == null
-          || !Objects.equals(address, schemaAddress)
-          || digest == null
-          || !imported.lockedViews().isEmpty()
-          || !digest.definitions().equals(current.definitions())
-          || (!digest.equals(current) && tryAcquireStatisticsImport())) {
-        imported = importSchema(gateway, source, config.get(), shutdown);
-        imported = schema == null ? imported : imported.restoreLockedViews(schema);
-        recordImport(imported);
+      SchemaReader.SchemaDigest known = Objects.equals(address, schemaAddress) ? digest : null;
+      if (imported == null || known == null) {
+        imported = acceptImport(importSchema(gateway, source, config.get(), shutdown), address);
         digest = current;
-        schemaAddress = Objects.equals(address, findAddress()) ? address : null;
+      } else if (!imported.lockedViews().isEmpty()
+          || !known.definitions().equals(current.definitions())) {
+        var changes = new SchemaChanges(imported, known, current);
+        boolean trustsStatistics = config.get().planner().trustsStatistics();
+        imported =
+            acceptImport(
+                readSchema(reader -> changes.importChanges(reader, trustsStatistics)), address);
+        // The statistics of a view or parent follow other tables, so they need a full import.
+        digest =
+            new SchemaReader.SchemaDigest(
+                current.definitions(), known.statistics(), current.tableHashes());
+      } else if (!known.statistics().equals(current.statistics()) && tryAcquireStatisticsImport()) {
+        imported = acceptImport(importSchema(gateway, source, config.get(), shutdown), address);
+        digest = current;
       }
       error = null;
       checkDeclarations(imported);
@@ -266,6 +273,14 @@ final class SourceWatcher implements AutoCloseable {
         checkDeclarations(schema);
       }
     }
+  }
+
+  /** {@code address} is that of the source before the import began. */
+  private SourceSchema acceptImport(SourceSchema imported, @Nullable String address) {
+    SourceSchema restored = schema == null ? imported : imported.restoreLockedViews(schema);
+    recordImport(restored);
+    schemaAddress = Objects.equals(address, findAddress()) ? address : null;
+    return restored;
   }
 
   private void recordImport(SourceSchema imported) {

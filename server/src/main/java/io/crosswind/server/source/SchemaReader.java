@@ -4,13 +4,19 @@ import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what the catalog needs to know about one server. Each method costs one round trip. */
 public interface SchemaReader {
-  /** Values that change whenever the definitions or the statistics of the tables do. */
-  record SchemaDigest(String definitions, String statistics) {}
+  /**
+   * Values that change whenever the definitions or the statistics of the tables do.
+   *
+   * @param tableHashes by OID, a value that changes with that table's definition or statistics
+   */
+  record SchemaDigest(String definitions, String statistics, Map<Long, Long> tableHashes) {}
 
   /** A login role with a {@code CONNECTION LIMIT} that applies to it. */
   record LimitedRole(String name, int connectionLimit) {}
@@ -37,6 +43,9 @@ public interface SchemaReader {
   SchemaDigest readDigest(boolean trustsStatistics);
 
   SourceSchema importSchema(boolean trustsStatistics);
+
+  /** Like {@link #importSchema}, but {@code tables} has only those with one of {@code oids}. */
+  SourceSchema importTables(boolean trustsStatistics, Set<Long> oids);
 
   /** Returns the changes of each stored table that is not locked, largest first. */
   List<TableChanges> listTableChanges();

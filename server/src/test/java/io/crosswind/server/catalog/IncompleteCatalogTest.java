@@ -18,6 +18,8 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -83,6 +85,21 @@ class IncompleteCatalogTest {
     awaitAnswer(sql, "1");
     assertThat(Instant.parse(node.submitQuery(sql).at("/snapshots/1/taken_at").asText()))
         .isBefore(outageTime);
+  }
+
+  @Test
+  void queryThatWaitsForAnUnreachableSourceIsNotWarnedOfSkippingIt() throws Exception {
+    server.executeScript("eu", "INSERT INTO parcels SELECT 'eu', generate_series(1, 50000)");
+    startNode(PARTITIONED_TABLE);
+    awaitAnswer("SELECT count(*) FROM parcels", "50002");
+    disconnectSource("us");
+    CompletableFuture<Void> recovery =
+        CompletableFuture.runAsync(
+            () -> server.executeScript("postgres", "ALTER DATABASE us ALLOW_CONNECTIONS true"),
+            CompletableFuture.delayedExecutor(1_500, TimeUnit.MILLISECONDS));
+
+    assertThat(listWarnings("TABLE parcels")).isEmpty();
+    recovery.join();
   }
 
   private List<String> listWarnings(String sql) throws SQLException {

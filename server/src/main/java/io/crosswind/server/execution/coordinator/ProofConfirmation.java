@@ -1,6 +1,7 @@
 package io.crosswind.server.execution.coordinator;
 
 import io.crosswind.planner.cost.ClusterCostModel;
+import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.server.catalog.PendingProofs;
 import io.crosswind.server.catalog.ProofChecker;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -9,6 +10,7 @@ import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.source.PartitionProof;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -60,6 +62,16 @@ record ProofConfirmation(@Nullable PendingProofs proofs) {
                 + 2 * model.predictTransferSeconds(model.getCoordinatorNode(), path.getKey(), 0))
         .max()
         .orElse(0);
+  }
+
+  /** Returns whether a stage at one of the servers of {@code source} has not ended. */
+  static boolean hasOpenStage(
+      String source, ExecutionSummary summary, CoordinatorServices services) {
+    return summary.stages().stream()
+        .filter(
+            stage -> !StageProgress.State.valueOf(stage.state().toUpperCase(Locale.ROOT)).isFinal())
+        .flatMap(stage -> services.config().get().findServer(stage.site()).stream())
+        .anyMatch(server -> server.source().equals(source));
   }
 
   /** See {@link PendingProofs#awaitResponses}. */

@@ -16,14 +16,15 @@ final class DefinitionHash {
   /**
    * Defines {@code member}: the {@code pg_class} row {@code c}, its partitions and children, and
    * the relations that views among them read. {@code link} is the version of the linking row, and
-   * {@code parent_id} is null unless that row is in {@code pg_inherits}.
+   * {@code parent_id} is null unless that row is in {@code pg_inherits}. A plain table skips the
+   * recursion, whose hash table is sized for the largest parent.
    */
   static final String MEMBERS_SQL =
       """
-      WITH RECURSIVE member (id, link, parent_id) AS (
+      WITH RECURSIVE reached (id, link, parent_id) AS (
         SELECT c.oid, '', NULL::oid
         UNION
-        SELECT next.* FROM member, LATERAL (
+        SELECT next.* FROM reached AS member, LATERAL (
           SELECT inhrelid, xmin::text, inhparent FROM pg_inherits WHERE inhparent = member.id
             AND NOT inhdetachpending AND (SELECT relhassubclass FROM pg_class WHERE oid = member.id)
           UNION ALL
@@ -32,7 +33,10 @@ final class DefinitionHash {
             AND d.refclassid = 'pg_class'::regclass
           WHERE r.ev_class = member.id AND r.rulename = '_RETURN'
             AND (SELECT relkind FROM pg_class WHERE oid = member.id) = 'v') AS next
-        WHERE c.relkind = 'v' OR c.relhassubclass)
+      ), member (id, link, parent_id) AS MATERIALIZED (
+        SELECT c.oid, '', NULL::oid WHERE NOT (c.relkind = 'v' OR c.relhassubclass)
+        UNION ALL
+        SELECT * FROM reached WHERE c.relkind = 'v' OR c.relhassubclass)
       """;
 
   /** What decides which expressions mean the same at the source. Columns depend on the version. */
@@ -75,11 +79,14 @@ final class DefinitionHash {
       WITH RECURSIVE ancestry (child, parent) AS (
         SELECT inhrelid, inhparent FROM pg_inherits WHERE inhrelid = %s
         UNION
-        SELECT inhrelid, inhparent FROM ancestry JOIN pg_inherits ON inhrelid = parent)
-      SELECT ROW(parent, (SELECT relpartbound::text FROM pg_class WHERE oid = inhrelid))
-      FROM ancestry JOIN pg_inherits ON inhparent = parent
-      WHERE inhrelid = child OR child = (SELECT partdefid FROM pg_partitioned_table WHERE partrelid = parent)
-      ORDER BY inhrelid\
+        SELECT link.* FROM ancestry,
+          LATERAL (SELECT inhrelid, inhparent FROM pg_inherits WHERE inhrelid = parent OFFSET 0) AS link)
+      SELECT ROW(parent, (SELECT relpartbound::text FROM pg_class WHERE oid = bounded.id))
+      FROM ancestry, LATERAL (
+        SELECT child UNION ALL
+        SELECT inhrelid FROM pg_inherits WHERE inhparent = parent AND inhrelid <> child
+          AND child = (SELECT partdefid FROM pg_partitioned_table WHERE partrelid = parent)) AS bounded (id)
+      ORDER BY bounded.id\
       """;
 
   /**
@@ -122,11 +129,45 @@ final class DefinitionHash {
                   ClockViews.CLOCK_NODE_REGEX,
                   ClockViews.USED_OBJECTS_SQL);
 
-  /** The hash of the {@code pg_class} row {@code c}. */
+  /**
+   * Whether {@code c} is a partitioned table whose own constraints hold for all of its rows,
+   * whichever partitions it has. Nothing enforces them in a foreign table.
+   */
+  private static final String IS_PLAIN_PARENT_SQL =
+      """
+      c.relkind = 'p' AND NOT c.relrowsecurity AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid OFFSET 0)
+        AND NOT EXISTS (SELECT FROM pg_foreign_table
+          WHERE (SELECT relispartition FROM pg_class WHERE oid = ftrelid))
+        AND NOT EXISTS (SELECT FROM pg_constraint
+          WHERE conrelid = c.oid AND contype IN ('c', 'n') AND NOT convalidated OFFSET 0)\
+      """;
+
+  /** Whether a partition of {@code c} has a constraint or trait that {@code c} itself lacks. */
+  private static final String HAS_SPECIAL_MEMBER_SQL =
+      MEMBERS_SQL
+          + """
+          SELECT FROM member WHERE (
+            SELECT relrowsecurity
+              OR (relkind = 'p' AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhparent = id OFFSET 0))
+              OR EXISTS (SELECT FROM pg_policy WHERE polrelid = id OFFSET 0)
+              OR NOT ARRAY(SELECT conname FROM pg_constraint WHERE conrelid = id AND contype = 'c')
+                <@ ARRAY(SELECT conname FROM pg_constraint WHERE conrelid = c.oid AND contype = 'c' AND NOT connoinherit)
+              OR NOT ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = id AND attnum > 0 AND attnotnull)
+                <@ ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND attnotnull)
+            FROM pg_class WHERE oid = id)\
+          """;
+
+  /**
+   * The hash of the {@code pg_class} row {@code c}. It omits partitions that add nothing to their
+   * parent's definition, since a plan then assumes nothing about them.
+   */
   static final String SQL =
       formatHash(
-          "CASE WHEN c.relkind = 'v' OR c.relhassubclass OR c.relrowsecurity THEN ARRAY(%s) END"
-              .formatted(MEMBER_DEFINITIONS_SQL));
+          """
+          CASE WHEN CASE WHEN %s THEN EXISTS (%s)
+            ELSE c.relkind = 'v' OR c.relhassubclass OR c.relrowsecurity END THEN ARRAY(%s) END\
+          """
+              .formatted(IS_PLAIN_PARENT_SQL, HAS_SPECIAL_MEMBER_SQL, MEMBER_DEFINITIONS_SQL));
 
   /**
    * Equals {@link #SQL} for a {@link TableTraits#STORED} table, and saves starting its subplans.
@@ -152,14 +193,30 @@ final class DefinitionHash {
           SELECT %s)
         FROM pg_class c WHERE c.relname = $2 AND c.relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = $1)), 0)\
       """
-          .formatted(SQL);
+          .formatted(formatCheck("$4::bigint"));
 
   private DefinitionHash() {}
 
-  static Command createDependencyCommand(TableName table, List<String> columnNames) {
+  /** {@code expectedHash} is 0 if there is none; see {@link #formatCheck}. */
+  static Command createDependencyCommand(
+      TableName table, List<String> columnNames, long expectedHash) {
     return Command.of(
-            DEPENDENCY_SQL, table.schema(), table.name(), ArrayLiterals.encodeStrings(columnNames))
+            DEPENDENCY_SQL,
+            table.schema(),
+            table.name(),
+            ArrayLiterals.encodeStrings(columnNames),
+            Long.toString(expectedHash))
         .withCaching();
+  }
+
+  /**
+   * Returns an expression that is {@code expectedHashSql} if all that this hash covered still
+   * holds, and otherwise {@link #SQL}. A hash that omits the partitions is verified without reading
+   * them, and holds even if one has gained a constraint.
+   */
+  static String formatCheck(String expectedHashSql) {
+    return "CASE WHEN CASE WHEN %1$s THEN %2$s = %3$s END THEN %3$s ELSE %4$s END"
+        .formatted(IS_PLAIN_PARENT_SQL, STORED_TABLE_SQL, expectedHashSql, SQL);
   }
 
   private static String formatHash(String membersSql) {

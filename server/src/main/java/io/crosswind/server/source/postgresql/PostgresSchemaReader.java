@@ -1,6 +1,7 @@
 package io.crosswind.server.source.postgresql;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Column;
@@ -10,6 +11,7 @@ import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ServerConfig;
+import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
@@ -28,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link SchemaQueries} on one connection. */
 record PostgresSchemaReader(
@@ -45,23 +48,40 @@ record PostgresSchemaReader(
                 Command.of(SchemaQueries.DIGEST, Boolean.toString(trustsStatistics)).withCaching())
             .getFirst()
             .getFirstRow();
-    return new SchemaDigest(row.getString(0), row.getString(1));
+    Map<Long, Long> tableHashes = new HashMap<>();
+    parseJson(row.getString(2), JsonNode.class)
+        .properties()
+        .forEach(
+            entry -> tableHashes.put(Long.parseLong(entry.getKey()), entry.getValue().asLong()));
+    return new SchemaDigest(row.getString(0), row.getString(1), tableHashes);
   }
 
   @Override
   public SourceSchema importSchema(boolean trustsStatistics) {
+    return readSchema(trustsStatistics, null);
+  }
+
+  @Override
+  public SourceSchema importTables(boolean trustsStatistics, Set<Long> oids) {
+    return readSchema(
+        trustsStatistics, ArrayLiterals.encodeStrings(oids.stream().map(String::valueOf).toList()));
+  }
+
+  /** {@code oidArray} is null for all tables. */
+  private SourceSchema readSchema(boolean trustsStatistics, @Nullable String oidArray) {
     try {
-      return readSchema(trustsStatistics, /* masksNonAscii= */ false);
+      return readSchema(trustsStatistics, oidArray, /* masksNonAscii= */ false);
     } catch (QueryException failure) {
       if (!CONVERSION_ERROR_STATES.contains(failure.getError().sqlState())) {
         throw failure;
       }
       executeCommands(Command.of("ROLLBACK"));
-      return readSchema(trustsStatistics, /* masksNonAscii= */ true);
+      return readSchema(trustsStatistics, oidArray, /* masksNonAscii= */ true);
     }
   }
 
-  private SourceSchema readSchema(boolean trustsStatistics, boolean masksNonAscii) {
+  private SourceSchema readSchema(
+      boolean trustsStatistics, @Nullable String oidArray, boolean masksNonAscii) {
     List<CommandResult> results =
         executeCommands(
             Command.of("BEGIN ISOLATION LEVEL REPEATABLE READ"),
@@ -70,7 +90,8 @@ record PostgresSchemaReader(
                 SchemaQueries.TABLES,
                 Boolean.toString(trustsStatistics),
                 server.source(),
-                Boolean.toString(masksNonAscii)),
+                Boolean.toString(masksNonAscii),
+                oidArray),
             Command.of(SchemaQueries.TYPES),
             Command.of(SchemaQueries.COLLATIONS),
             Command.of(SchemaQueries.CHILD_TABLES),

@@ -250,7 +250,7 @@ final class PostgresSession implements ServerSession {
     executeOnControl(
         tables.stream()
             .map(table ->
-                TableState.createCommand(table.name(), table.traits())
+                TableState.createCommand(table, /* omitsPartitions= */ true)
                     .withResultListener(result -> {
                       TableState state = TableState.parseResult(result);
                       hashes.add(state == null ? 0 : state.definitionHash());
@@ -265,7 +265,7 @@ final class PostgresSession implements ServerSession {
     var hash = new AtomicLong();
     executeOnControl(
         List.of(
-            DefinitionHash.createDependencyCommand(table, columnNames)
+            DefinitionHash.createDependencyCommand(table, columnNames, 0)
                 .withResultListener(result -> hash.set(result.getFirstRow().getLong(0)))),
         sessionToken);
     return hash.get();
@@ -422,8 +422,8 @@ final class PostgresSession implements ServerSession {
     workers.releaseWorker(worker);
   }
 
-  TableCheck createTableCheck(List<TableVersion> tables) {
-    return new TableCheck(tables, accessByTable);
+  TableCheck createTableCheck(List<TableVersion> tables, boolean isResultSmall) {
+    return new TableCheck(tables, accessByTable, isResultSmall);
   }
 
   /** A foreign table behind a function is known only once a statement has read it. */

@@ -76,7 +76,7 @@ record PostgresTableInspector(
 
   @Override
   public long readDependencyHash(List<String> columnNames) {
-    return executeCommands(DefinitionHash.createDependencyCommand(table, columnNames))
+    return executeCommands(DefinitionHash.createDependencyCommand(table, columnNames, 0))
         .getFirstRow()
         .getLong(0);
   }

@@ -227,7 +227,8 @@ final class SchemaQueries {
 
   /**
    * One {@link SourceTable} for each table. {@code $2} is the source's name. {@code $3} is whether
-   * non-ASCII characters in comments and statistics become question marks.
+   * non-ASCII characters in comments and statistics become question marks. Unless {@code $4} is
+   * null, it has the OIDs of the tables to return.
    */
   static final String TABLES =
       """
@@ -269,6 +270,7 @@ final class SchemaQueries {
         'pageCount', coalesce(size.page_count, 0)::bigint,
         'columnStatistics', (SELECT coalesce((%8$s)::json, '{}') FROM (%4$s) AS statistics (document)))
       %5$s
+      WHERE $4::oid[] IS NULL OR c.oid = ANY ($4::oid[])
       ORDER BY c.nspname, c.relname\
       """
           .formatted(
@@ -493,22 +495,28 @@ final class SchemaQueries {
           .formatted(DefinitionHash.MEMBERS_SQL, SIZED_TABLES);
 
   /**
-   * The two parts of a {@link SchemaReader.SchemaDigest}. Sizes and changed rows count in steps of
-   * about a quarter.
+   * The three parts of a {@link SchemaReader.SchemaDigest}. Sizes and changed rows count in steps
+   * of about a quarter.
    */
   static final String DIGEST =
       """
-      SELECT concat(sum(%s # hashtextextended(concat(c.nspname, '.', c.relname, ARRAY(
-          SELECT indexrelid FROM pg_index WHERE indrelid = c.oid AND indisvalid ORDER BY 1)), 0)),
+      SELECT concat(sum(definition_hash),
           (SELECT database::text FROM (%s) AS database), (SELECT sum(oid::bigint) FROM pg_cast),
           (SELECT sum(hashtext(oid || typdefault)) FROM pg_type WHERE oid >= 16384)),
-        concat(sum(hashtextextended(concat_ws(' ', c.oid, c.relpages, c.reltuples, size.is_measured,
-          pg_stat_get_analyze_count(c.oid) + pg_stat_get_autoanalyze_count(c.oid),
-          round(4 * ln(1 + size.page_count::float8)), round(4 * ln(1 + greatest(size.row_count, 0))),
-          floor(4 * size.changed_row_count / (200 + greatest(size.row_count, 0)))), 0)))
-      %s\
+        concat(sum(statistics_hash)),
+        coalesce(json_object_agg(oid, definition_hash # statistics_hash # comments_hash), '{}')
+      FROM (
+        SELECT c.oid, %s # hashtextextended(concat(c.nspname, '.', c.relname, ARRAY(
+            SELECT indexrelid FROM pg_index WHERE indrelid = c.oid AND indisvalid ORDER BY 1)), 0) AS definition_hash,
+          hashtextextended(concat_ws(' ', c.oid, c.relpages, c.reltuples, size.is_measured,
+            pg_stat_get_analyze_count(c.oid) + pg_stat_get_autoanalyze_count(c.oid),
+            round(4 * ln(1 + size.page_count::float8)), round(4 * ln(1 + greatest(size.row_count, 0))),
+            floor(4 * size.changed_row_count / (200 + greatest(size.row_count, 0)))), 0) AS statistics_hash,
+          (SELECT coalesce(sum(hashtext(xmin::text)), 0) FROM pg_description
+            WHERE objoid = c.oid AND classoid = 'pg_class'::regclass) AS comments_hash
+        %s OFFSET 0) AS hashes\
       """
-          .formatted(DefinitionHash.SQL, DATABASE, SIZED_TABLES);
+          .formatted(DATABASE, DefinitionHash.SQL, SIZED_TABLES);
 
   private SchemaQueries() {}
 

@@ -43,6 +43,7 @@ final class StatementPipeline implements AutoCloseable {
   private static final String SAVEPOINT_SQL = "SAVEPOINT stage";
   private static final String ROLLBACK_SQL = "ROLLBACK TO " + SAVEPOINT_SQL;
   private static final String PORTAL_NAME = "stage";
+  private static final int MAX_SMALL_RESULT_BYTE_COUNT = 256 * 1024;
 
   /** A portal is created once its parameters have arrived, so their upload is not counted. */
   private static final String DURATION_SQL =
@@ -89,7 +90,10 @@ final class StatementPipeline implements AutoCloseable {
       Consumer<SnapshotReport> reportListener,
       Consumer<Batch> output) {
     this.session = session;
-    tableCheck = session.createTableCheck(statement.tables());
+    tableCheck =
+        session.createTableCheck(
+            statement.tables(),
+            !statement.isChunk() && statement.expectedByteCount() <= MAX_SMALL_RESULT_BYTE_COUNT);
     this.statement = statement;
     this.arguments = arguments;
     this.export = export;
@@ -377,6 +381,7 @@ final class StatementPipeline implements AutoCloseable {
     cancellation.await(earlyResult);
     earlyComparisons.forEach(Runnable::run);
     tableCheck.throwIfFailed();
+    tableCheck.markInputsLocked();
     return true;
   }
 }

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A snapshot does not protect against DDL: after TRUNCATE or a table rewrite it silently reads
  * no rows, and it reads partitions that were attached later. So catalog rows are read twice, in the
  * snapshot and after the statement in a new one. If they are equal, no such change lies between.
- * The catalogs do not say which tables a function reads, but the transaction's locks do.
+ * The catalogs do not say which tables a function reads, or which partitions a statement prunes,
+ * but the transaction's locks do.
  */
 final class TableCheck {
   /** The hash of the names, files, children and definitions of the relations {@code ids}. */
@@ -37,7 +38,8 @@ final class TableCheck {
             WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum),
           ARRAY(SELECT xmin FROM pg_policy WHERE polrelid = c.oid ORDER BY polname),
           (SELECT xmin FROM pg_foreign_table WHERE ftrelid = c.oid),
-          ARRAY(SELECT ROW(inhrelid, xmin) FROM pg_inherits WHERE inhparent = c.oid ORDER BY inhrelid),
+          (SELECT sum(hashtextextended(xmin::text, inhrelid::bigint)) FROM pg_inherits
+            WHERE inhparent = c.oid),
           ARRAY(SELECT xmin FROM pg_rewrite WHERE ev_class = c.oid ORDER BY oid)),
         ',' ORDER BY c.oid)), 0)
       FROM pg_class c WHERE c.oid = ANY (ids) AND c.relkind NOT IN ('i', 'I'))\
@@ -60,26 +62,36 @@ final class TableCheck {
 
   private final List<TableVersion> tables;
   private final Map<TableName, TableAccess> accessByTable;
+  private final boolean omitsPartitions;
   private final boolean checksLocks;
   private final Map<TableName, TableState> statesInSnapshot = new HashMap<>();
   private long relationsHash;
   private @Nullable String relationIds;
   private boolean hasReadForeignTable;
+  private boolean hasLockedInputs;
   private @Nullable QueryError error;
 
-  /** {@code accessByTable} is the session's knowledge, which the check updates. */
-  TableCheck(List<TableVersion> tables, Map<TableName, TableAccess> accessByTable) {
+  /**
+   * @param accessByTable the session's knowledge, which the check updates
+   * @param isResultSmall whether the rows may wait for the end of the statement, when its locks
+   *     tell which partitions to check
+   */
+  TableCheck(
+      List<TableVersion> tables, Map<TableName, TableAccess> accessByTable, boolean isResultSmall) {
     this.tables = tables;
     this.accessByTable = accessByTable;
+    omitsPartitions = isResultSmall && tables.stream().anyMatch(TableState::isPlainParent);
     checksLocks =
-        tables.stream().anyMatch(table -> accessByTable.get(table.name()) != TableAccess.DIRECT);
+        omitsPartitions
+            || tables.stream()
+                .anyMatch(table -> accessByTable.get(table.name()) != TableAccess.DIRECT);
   }
 
   /** Returns the commands to run in the snapshot, before the statement. */
   List<Command> createCommandsBefore() {
     return tables.stream()
         .map(table ->
-            TableState.createCommand(table.name(), table.traits())
+            TableState.createCommand(table, omitsPartitions)
                 .withResultListener(
                     result -> checkDefinition(table, TableState.parseResult(result))))
         .toList();
@@ -94,8 +106,9 @@ final class TableCheck {
     long expectedHash = hasDependencyHash ? proof.dependencyHash() : table.definitionHash();
     Command command =
         hasDependencyHash
-            ? DefinitionHash.createDependencyCommand(table.name(), proof.columnNames())
-            : TableState.createCommand(table.name(), table.traits());
+            ? DefinitionHash.createDependencyCommand(
+                table.name(), proof.columnNames(), expectedHash)
+            : TableState.createCommand(table, /* omitsPartitions= */ true);
     return command.withResultListener(result -> {
       if ((result.batches().isEmpty() ? 0 : result.getFirstRow().getLong(0)) != expectedHash) {
         error = createDefinitionError(table.name());
@@ -124,8 +137,10 @@ final class TableCheck {
           Command.of(CURRENT_RELATIONS_SQL, relationIds)
               .withCaching()
               .withResultListener(result -> {
-                if (error == null && result.getFirstRow().getLong(0) != relationsHash) {
-                  error = createChangeError("a table that a view or policy reads");
+                if (error == null
+                    && !hasLockedInputs
+                    && result.getFirstRow().getLong(0) != relationsHash) {
+                  error = createChangeError("a partition, or a table that a view or policy reads,");
                 }
               }));
     }
@@ -149,10 +164,18 @@ final class TableCheck {
   List<Command> createComparisonCommands(Executor executor) {
     return tables.stream()
         .map(table ->
-            TableState.createCommand(table.name(), table.traits())
+            TableState.createCommand(table, omitsPartitions)
                 .withResultListener(result ->
                     executor.execute(() -> checkUnchanged(table, TableState.parseResult(result)))))
         .toList();
+  }
+
+  /**
+   * Notes that the {@link #createComparisonCommands} have passed while the statement holds its
+   * locks. It reads the same files from then on, so a partition that is attached later is harmless.
+   */
+  void markInputsLocked() {
+    hasLockedInputs = true;
   }
 
   boolean hasReadForeignTable() {
@@ -202,7 +225,9 @@ final class TableCheck {
   }
 
   private void checkUnchanged(TableVersion table, @Nullable TableState state) {
-    if (error == null && !Objects.equals(state, statesInSnapshot.get(table.name()))) {
+    if (hasLockedInputs) {
+      checkDefinition(table, state);
+    } else if (error == null && !Objects.equals(state, statesInSnapshot.get(table.name()))) {
       error = createChangeError("table " + SqlText.quoteTableName(table.name()));
       checkDefinition(table, state);
     }

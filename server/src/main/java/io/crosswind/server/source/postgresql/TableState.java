@@ -76,7 +76,7 @@ record TableState(long definitionHash, long storageHash, boolean isDirect, boole
       FROM (SELECT c.*, (%5$s) AS has_known_inputs %6$s OFFSET 0) AS c\
       """
           .formatted(
-              DefinitionHash.SQL,
+              DefinitionHash.formatCheck("$3::bigint"),
               FILE_HASH_SQL,
               DefinitionHash.MEMBERS_SQL,
               FUNCTIONS_HASH_SQL,
@@ -88,10 +88,36 @@ record TableState(long definitionHash, long storageHash, boolean isDirect, boole
       "SELECT %s AS d, %s AS s, true AS i, true AS k %s"
           .formatted(DefinitionHash.STORED_TABLE_SQL, FILE_HASH_SQL, FROM_SQL);
 
+  /** Like {@link #SQL}, but its storage hash omits the partitions. */
+  private static final String PARENT_SQL =
+      "SELECT %s AS d, %s AS s, NOT EXISTS (SELECT FROM pg_foreign_table) AS i, false AS k %s"
+          .formatted(DefinitionHash.formatCheck("$3::bigint"), FILE_HASH_SQL, FROM_SQL);
+
   /** {@code traits} are those that the table is expected to have. */
   static Command createCommand(TableName table, TableTraits traits) {
-    String sql = traits.equals(TableTraits.STORED) ? STORED_TABLE_SQL : SQL;
-    return Command.of(sql, table.schema(), table.name()).withCaching();
+    return createCommand(new TableVersion(table, 0, traits), /* omitsPartitions= */ false);
+  }
+
+  /**
+   * With {@code omitsPartitions}, the state of a {@link #isPlainParent} costs the same for any
+   * number of partitions, and the caller must check those that it reads.
+   */
+  static Command createCommand(TableVersion table, boolean omitsPartitions) {
+    TableName name = table.name();
+    return (table.traits().equals(TableTraits.STORED)
+            ? Command.of(STORED_TABLE_SQL, name.schema(), name.name())
+            : Command.of(
+                omitsPartitions && isPlainParent(table) ? PARENT_SQL : SQL,
+                name.schema(),
+                name.name(),
+                Long.toString(table.definitionHash())))
+        .withCaching();
+  }
+
+  /** Returns whether {@code table} is partitioned, and a scan reads only its stored rows. */
+  static boolean isPlainParent(TableVersion table) {
+    TableTraits traits = table.traits();
+    return traits.isPartitioned() && !traits.isView() && !traits.readsForeignTable();
   }
 
   /** Returns null if the table does not exist or, as in an import, the role may not read it. */

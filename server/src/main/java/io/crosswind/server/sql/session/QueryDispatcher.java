@@ -19,6 +19,7 @@ import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.QueryService;
 import io.crosswind.server.query.ResultPage;
 import io.crosswind.server.query.RunningQuery;
+import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.query.Submitter;
 import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.security.Client;
@@ -32,9 +33,11 @@ import io.crosswind.server.sql.systemcatalog.SystemTables;
 import io.crosswind.server.sql.temporary.TemporaryTables;
 import io.crosswind.server.sql.view.ViewCatalog;
 import io.crosswind.server.telemetry.ClusterStatus;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -260,7 +263,8 @@ public final class QueryDispatcher {
 
   /**
    * Starts a query whose rows stream to {@code portal}. {@code reporter} gets the two notices, and
-   * {@code warner} the warnings, before the first row.
+   * {@code warner} the warnings, before the first row or, if they depend on a stage that is still
+   * open, after the last.
    */
   RowStream startQuery(
       Client client,
@@ -300,9 +304,13 @@ public final class QueryDispatcher {
       running.close();
       throw disconnect;
     }
+    Set<String> sentWarnings = new HashSet<>();
+    Consumer<List<String>> warningSender =
+        warnings -> warnings.stream().filter(sentWarnings::add).forEach(warner);
     Runnable endListener =
         () -> {
           QueryReport report = running.getReport();
+          warningSender.accept(SnapshotReport.listWarnings(report.snapshots()));
           reporter.accept(
               "%s actual_ms=%d plan_switches=%d"
                   .formatted(estimate, report.actualMs(), report.switches().size()));
@@ -311,7 +319,7 @@ public final class QueryDispatcher {
         running,
         cancellation,
         running::close,
-        () -> running.listWarnings().forEach(warner),
+        () -> warningSender.accept(running.listWarnings()),
         endListener);
   }
 

@@ -1,0 +1,56 @@
+package io.crosswind.server.catalog;
+
+import com.google.common.collect.Maps;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.source.SchemaReader;
+import io.crosswind.server.source.SchemaReader.SchemaDigest;
+import io.crosswind.server.source.SourceSchema;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Imports the tables that differ between two digests, and takes the others from {@code previous},
+ * which was imported after {@code previousDigest}. A table that changes after {@code digest} was
+ * read differs from the next one.
+ */
+record SchemaChanges(SourceSchema previous, SchemaDigest previousDigest, SchemaDigest digest) {
+  private static final Comparator<SourceTable> NAME_ORDER =
+      Comparator.comparing((SourceTable table) -> table.name().schema())
+          .thenComparing(table -> table.name().name());
+
+  SourceSchema importChanges(SchemaReader reader, boolean trustsStatistics) {
+    Map<TableName, SourceTable> previousTables =
+        Maps.uniqueIndex(previous.tables(), SourceTable::name);
+    Map<SourceSchema.TableOid, SourceTable> unchangedTables = new HashMap<>();
+    Set<Long> changedOids = new HashSet<>(digest.tableHashes().keySet());
+    for (SourceSchema.TableOid id : previous.tableOids()) {
+      SourceTable table = previousTables.get(id.name());
+      Long hash = digest.tableHashes().get(id.oid());
+      // The traits of a view also depend on the functions that its functions call.
+      if (table != null
+          && !table.traits().isView()
+          && hash != null
+          && hash.equals(previousDigest.tableHashes().get(id.oid()))) {
+        unchangedTables.put(id, table);
+        changedOids.remove(id.oid());
+      }
+    }
+    SourceSchema changes = reader.importTables(trustsStatistics, changedOids);
+    Map<TableName, SourceTable> tables =
+        new HashMap<>(Maps.uniqueIndex(changes.tables(), SourceTable::name));
+    for (SourceSchema.TableOid id : changes.tableOids()) {
+      SourceTable unchanged = unchangedTables.get(id);
+      if (unchanged != null) {
+        tables.put(id.name(), unchanged);
+      } else if (!tables.containsKey(id.name())) {
+        // The table was created or renamed after the digest.
+        return reader.importSchema(trustsStatistics);
+      }
+    }
+    return changes.withTables(tables.values().stream().sorted(NAME_ORDER).toList());
+  }
+}
