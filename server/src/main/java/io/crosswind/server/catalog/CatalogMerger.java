@@ -2,11 +2,15 @@ package io.crosswind.server.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.PendingImports;
@@ -33,6 +37,13 @@ import org.jspecify.annotations.Nullable;
 /** Builds the logical catalog from the configuration and the sources' states. It does no I/O. */
 final class CatalogMerger {
   private static final String PUBLIC_SCHEMA = "public";
+
+  /** By identity, so that a merge computes only what belongs to newly imported tables. */
+  private static final Cache<SourceTable, LogicalTable> SOURCE_TABLES =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
+  private static final LoadingCache<LogicalTable, Long> TABLE_HASHES =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(CatalogMerger::hashTable);
 
   private CatalogMerger() {}
 
@@ -72,8 +83,7 @@ final class CatalogMerger {
         (_, schema) -> Locales.hasLocale(schema, locale) ? schema : schema.omitLocaleConstraints());
     var types = new TypeMerger(schemas, relationNames);
     Map<TableName, LogicalTable> tables = new LinkedHashMap<>();
-    storedTables.forEach(
-        (name, stored) -> tables.put(name, createSourceTable(name, stored, types)));
+    storedTables.forEach((name, stored) -> tables.put(name, getSourceTable(name, stored, types)));
     Map<TableName, QueryError> unavailableTables = new LinkedHashMap<>(groupTables.omittedTables());
     Map<TableName, List<String>> pendingSourcesByTable = new LinkedHashMap<>();
     for (TableConfig table : config.tables()) {
@@ -122,6 +132,19 @@ final class CatalogMerger {
         pendingImports);
   }
 
+  private static LogicalTable getSourceTable(TableName name, SourceTable stored, TypeMerger types) {
+    TypeMerger.SourceTypes sourceTypes = types.getSourceTypes(stored.source());
+    if (!stored.columns().stream().map(Column::type).allMatch(sourceTypes::isUnaffected)) {
+      return createSourceTable(name, stored, types);
+    }
+    LogicalTable table = SOURCE_TABLES.getIfPresent(stored);
+    if (table == null || !table.name().equals(name)) {
+      table = createSourceTable(name, stored, types);
+      SOURCE_TABLES.put(stored, table);
+    }
+    return table;
+  }
+
   private static LogicalTable createSourceTable(
       TableName name, SourceTable stored, TypeMerger types) {
     StoredPartition partition =
@@ -155,23 +178,25 @@ final class CatalogMerger {
   private static long hashSchema(List<Object> definitions, Collection<LogicalTable> tables) {
     Hasher hasher =
         Hashing.farmHashFingerprint64().newHasher().putUnencodedChars(definitions.toString());
-    for (LogicalTable table : tables) {
-      hasher.putUnencodedChars(table.name() + " " + table.partitionColumn());
-      table
-          .columns()
-          .forEach(
-              column -> hasher.putInt(column.name().hashCode()).putInt(column.type().hashCode()));
-      table.partitions().forEach(partition -> hasher.putInt(partition.values().hashCode()));
-      Stream.concat(
-              table.partitions().stream().map(LogicalTable.Partition::table),
-              table.copies().stream())
-          .forEach(part ->
-              hasher
-                  .putLong(part.definitionHash())
-                  .putInt(part.comments().hashCode())
-                  .putUnencodedChars(
-                      part.source() + part.name() + part.indexes() + part.mapping()));
-    }
+    tables.forEach(table -> hasher.putLong(TABLE_HASHES.get(table)));
+    return hasher.hash().asLong();
+  }
+
+  private static long hashTable(LogicalTable table) {
+    Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+    hasher.putUnencodedChars(table.name() + " " + table.partitionColumn());
+    table
+        .columns()
+        .forEach(
+            column -> hasher.putInt(column.name().hashCode()).putInt(column.type().hashCode()));
+    table.partitions().forEach(partition -> hasher.putInt(partition.values().hashCode()));
+    Stream.concat(
+            table.partitions().stream().map(LogicalTable.Partition::table), table.copies().stream())
+        .forEach(part ->
+            hasher
+                .putLong(part.definitionHash())
+                .putInt(part.comments().hashCode())
+                .putUnencodedChars(part.source() + part.name() + part.indexes() + part.mapping()));
     return hasher.hash().asLong();
   }
 }

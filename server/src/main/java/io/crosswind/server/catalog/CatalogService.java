@@ -246,12 +246,20 @@ public final class CatalogService implements AutoCloseable {
   }
 
   /**
-   * Refreshes a source whose schema has changed, and the sources that share one of {@code tables}
-   * with it, because a migration changes them too.
+   * Refreshes a source whose schema has changed, and the sources at which a migration has changed
+   * the same {@code tables}.
    */
   public void refreshChangedSource(String source, Set<TableName> tables) {
+    Catalog known = catalog;
     CompletableFuture<?> relatedRefreshes =
-        refreshes.startRefreshes(SourceMentions.findSharingSources(config, source, tables));
+        new SourceRefreshes(
+                related -> {
+                  if (!proofChecker.isSilent(related)
+                      && sourceProbe.mayHaveChanged(related, known, tables)) {
+                    refreshSource(related);
+                  }
+                })
+            .startRefreshes(SourceMentions.findSharingSources(config, source, tables));
     refreshSource(source);
     relatedRefreshes.join();
   }

@@ -268,6 +268,32 @@ public final class SourceProbe {
     return responses.stream().anyMatch(response -> response.join().isReachable());
   }
 
+  /**
+   * Blocks. Returns false if {@code source} has the definitions of {@code catalog} for its parts of
+   * {@code tables}. That costs it far less than a digest of all its tables.
+   */
+  boolean mayHaveChanged(String source, Catalog catalog, Set<TableName> tables) {
+    SourceProfile profile = catalog.sources().get(source);
+    if (profile == null || tables.stream().anyMatch(catalog.unavailableTables()::containsKey)) {
+      return true;
+    }
+    List<TableVersion> versions =
+        tables.stream()
+            .flatMap(name -> Stream.ofNullable(catalog.tables().get(name)))
+            .flatMap(table ->
+                Stream.concat(
+                    table.partitions().stream().map(LogicalTable.Partition::table),
+                    table.copies().stream()))
+            .filter(table -> table.source().equals(source))
+            .map(table -> new TableVersion(table.name(), table.definitionHash(), table.traits()))
+            .toList();
+    return versions.isEmpty()
+        || versions.stream().anyMatch(version -> version.definitionHash() == 0)
+        || !sendRequest(new Request(source, source, profile.identity(), versions))
+            .join()
+            .equals(new Response(true, null));
+  }
+
   /** Returns the live nodes at which {@code request} succeeds within {@code timeout}. */
   private Set<String> listReachingNodes(PingRequest request, Duration timeout) {
     Map<String, CompletableFuture<Boolean>> answers = new HashMap<>();

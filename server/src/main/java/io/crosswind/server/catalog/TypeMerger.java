@@ -161,6 +161,14 @@ final class TypeMerger {
       return new StoredPartition.Field(sql, logical, isNotNull, storedName);
     }
 
+    /** Returns whether {@link #createField} leaves {@code type} as it is, and merges nothing. */
+    boolean isUnaffected(ValueType type) {
+      return schema.hasStandardMoney()
+          && !schema.encoding().equals("SQL_ASCII")
+          && !sourceTypes.containsKey(removeSuffix(type.name()))
+          && !sourceCollations.containsKey(type.collation());
+    }
+
     private boolean containsMoney(String name) {
       SourceSchema.Type type = sourceTypes.get(removeSuffix(name));
       return type == null

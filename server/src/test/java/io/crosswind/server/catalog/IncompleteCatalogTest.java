@@ -89,8 +89,8 @@ class IncompleteCatalogTest {
 
   @Test
   void queryThatWaitsForAnUnreachableSourceIsNotWarnedOfSkippingIt() throws Exception {
-    server.executeScript("eu", "INSERT INTO parcels SELECT 'eu', generate_series(1, 50000)");
     startNode(PARTITIONED_TABLE);
+    server.executeScript("eu", "INSERT INTO parcels SELECT 'eu', generate_series(1, 50000)");
     awaitAnswer("SELECT count(*) FROM parcels", "50002");
     disconnectSource("us");
     CompletableFuture<Void> recovery =

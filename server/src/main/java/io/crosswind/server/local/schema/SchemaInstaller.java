@@ -2,6 +2,8 @@ package io.crosswind.server.local.schema;
 
 import static java.util.stream.Collectors.joining;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Utf8;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -57,6 +59,11 @@ public final class SchemaInstaller {
   private final BiConsumer<TableName, List<Column>> viewListener;
 
   private final TypeInstaller types;
+
+  /** By identity: a new catalog shares its unchanged tables with the previous one. */
+  private final LoadingCache<LogicalTable, String> definitions =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(SchemaInstaller::defineTable);
+
   private final Map<TableName, String> installedTables = new HashMap<>();
   private final Map<TableName, Long> rowCounts = new HashMap<>();
 
@@ -83,7 +90,7 @@ public final class SchemaInstaller {
       Set<String> configuredViewNames,
       Map<String, List<String>> savedInputNames) {
     Map<TableName, String> tableDefinitions = new LinkedHashMap<>();
-    catalog.tables().forEach((name, table) -> tableDefinitions.put(name, defineTable(table)));
+    catalog.tables().forEach((name, table) -> tableDefinitions.put(name, definitions.get(table)));
     Set<String> obsoleteTypes = types.listObsoleteNames(catalog);
     boolean hasSameTables = installedTables.equals(tableDefinitions);
     boolean hasSameTypes = types.isCurrent(catalog);

@@ -160,7 +160,9 @@ record Connector(
     while (true) {
       Abilities abilities = requireNonNull(knownAbilities.get());
       try {
-        return LoginLimiter.runLogin(server.formatEndpoint(), () -> openConnection(abilities, applicationName, idleTimeoutMillis, lastCommands));
+        return LoginLimiter.runLogin(
+            server.formatEndpoint(),
+            () -> openConnection(abilities, applicationName, idleTimeoutMillis, lastCommands));
       } catch (QueryException failure) {
         Abilities remaining = abilities.omitRefused(failure.getError());
         if (remaining.equals(abilities)) {
