@@ -63,7 +63,7 @@ record TableState(long definitionHash, long storageHash, boolean isDirect, boole
 
   private static final String FROM_SQL =
       " FROM pg_class c WHERE c.relname = $2 AND c.relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = $1)"
-          + " AND has_schema_privilege(c.relnamespace, 'USAGE') AND has_table_privilege(c.oid, 'SELECT')";
+          + " AND (has_schema_privilege(c.relnamespace, 'USAGE') AND has_table_privilege(c.oid, 'SELECT')) IS NOT FALSE";
 
   private static final String SQL =
       """
