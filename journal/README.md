@@ -119,6 +119,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [`now()` in a transaction](clients-transaction-time.md)
 - [Views as grants, and views that users save](clients-views.md)
 - [LDAP, OIDC and service accounts](security-sign-in.md)
+- [Row filters and masks](security-policies.md)
 - [What TLS costs on the main job](security-tls-cost.md)
 
 ## Scale

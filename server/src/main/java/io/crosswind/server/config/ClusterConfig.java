@@ -15,7 +15,8 @@ public record ClusterConfig(
     PlannerConfig planner,
     LimitsConfig limits,
     PostgresConfig postgres,
-    SecurityConfig security) {
+    SecurityConfig security,
+    List<PolicyConfig> policies) {
   public Optional<NodeConfig> findNode(String id) {
     return nodes.stream().filter(node -> node.id().equals(id)).findFirst();
   }
@@ -42,7 +43,8 @@ public record ClusterConfig(
         planner,
         limits,
         postgres,
-        security);
+        security,
+        policies);
   }
 
   /** Returns every primary and replica. */

@@ -61,7 +61,8 @@ public final class ConfigLoader {
         "planner",
         "limits",
         "postgres",
-        "security");
+        "security",
+        "policies");
     List<NodeConfig> nodes = parseNodes(root.getValue("nodes"));
     root.listItems("source_groups").forEach(this::parseGroup);
     List<SourceConfig> sources =
@@ -76,6 +77,7 @@ public final class ConfigLoader {
         tables.add(tableParser.parseTable(table, this::parseRelationName));
       }
     }
+    SecurityConfig security = SecurityConfig.parseSection(root, nodes);
     return new ClusterConfig(
         nodes,
         sources,
@@ -85,7 +87,13 @@ public final class ConfigLoader {
         parsePlanner(root),
         parseLimits(root),
         parsePostgres(root),
-        SecurityConfig.parseSection(root, nodes));
+        security,
+        PolicyConfig.parseList(
+            root,
+            security,
+            name ->
+                tables.stream().anyMatch(table -> table.name().equals(name))
+                    || (!allTables.isEmpty() && !relationNames.contains(name))));
   }
 
   private List<NodeConfig> parseNodes(YamlValue list) {

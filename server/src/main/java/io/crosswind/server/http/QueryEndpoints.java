@@ -16,6 +16,7 @@ import io.crosswind.server.query.QueryState;
 import io.crosswind.server.query.ResultPage;
 import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.security.Client;
+import io.crosswind.server.security.User;
 import io.crosswind.server.sql.session.MemoryAccount;
 import io.crosswind.server.sql.session.QueryDispatcher;
 import io.crosswind.server.sql.systemcatalog.ApiJson;
@@ -132,11 +133,20 @@ final class QueryEndpoints {
     context.json(formatReport(context, getReport(context, 0)));
   }
 
+  private boolean canSeeHiddenRows(Context context, QueryAccess access) {
+    User user = accessControl.getUser(RequestGuard.getClient(context));
+    return access.hasPolicies() ? user.isAdmin() : user.canReadAllTables();
+  }
+
   /** The counts of a stage, which a switch's reason repeats, precede a granted view's filter. */
   private ObjectNode formatReport(Context context, QueryReport report) {
     ObjectNode json = ApiJson.formatReport(report);
-    if (report.access().hasHiddenRows()
-        && !accessControl.getUser(RequestGuard.getClient(context)).canReadAllTables()) {
+    QueryAccess access = report.access();
+    if (access.hasHiddenRows() && !canSeeHiddenRows(context, access)) {
+      if (access.hasPolicies()) {
+        json.path("stages")
+            .forEach(stage -> ((ObjectNode) stage).put("sql", QueryAccess.HIDDEN_SQL));
+      }
       json.path("stages")
           .forEach(stage ->
               ((ObjectNode) stage)

@@ -2,6 +2,8 @@ package io.crosswind.server.query;
 
 import io.crosswind.planner.schema.TableName;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * The account that submitted a query, and the grants that the query used.
@@ -9,13 +11,31 @@ import java.util.List;
  * @param accountId distinguishes successive accounts of one name; may be empty
  * @param tables the tables that the user was allowed to read
  * @param barrierViews the granted views whose tables the user was not allowed to read
+ * @param policyDigests by logical table, a digest of the policies that the query applied; empty
+ *     text for an unrestricted table, which is omitted if it is among {@code tables}
  */
-public record QueryAccess(String accountId, List<TableName> tables, List<TableName> barrierViews) {
+public record QueryAccess(
+    String accountId,
+    List<TableName> tables,
+    List<TableName> barrierViews,
+    Map<String, String> policyDigests) {
   /** The value for a query that 0.2.0 saved. */
   public static final QueryAccess UNKNOWN = new QueryAccess("", List.of(), List.of());
 
   /** Replaces the reason of a switch if {@link #hasHiddenRows}. */
-  public static final String HIDDEN_REASON = "the reason is hidden by a granted view";
+  public static final String HIDDEN_REASON = "the reason is hidden by a granted view or policy";
+
+  /** Replaces the SQL of a stage if {@link #hasPolicies}. */
+  public static final String HIDDEN_SQL = "-- hidden by a policy";
+
+  /** A query that an earlier release stored has no {@code policyDigests}. */
+  public QueryAccess {
+    policyDigests = Objects.requireNonNullElse(policyDigests, Map.of());
+  }
+
+  public QueryAccess(String accountId, List<TableName> tables, List<TableName> barrierViews) {
+    this(accountId, tables, barrierViews, Map.of());
+  }
 
   /** No {@code userName} contains a colon. */
   public static String formatOwnerKey(String userName, String accountId) {
@@ -24,6 +44,11 @@ public record QueryAccess(String accountId, List<TableName> tables, List<TableNa
 
   /** Returns whether the counts of the query's stages may include rows hidden from its user. */
   public boolean hasHiddenRows() {
-    return !barrierViews.isEmpty();
+    return !barrierViews.isEmpty() || hasPolicies();
+  }
+
+  /** If so, a stage's SQL has a policy's text, and may have values from a table's statistics. */
+  public boolean hasPolicies() {
+    return policyDigests.values().stream().anyMatch(digest -> !digest.isEmpty());
   }
 }

@@ -1,8 +1,10 @@
 package io.crosswind.server.query;
 
 import io.crosswind.server.config.PinnedTable;
+import io.crosswind.server.config.PolicyConfig;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param pinnedTables the configured tables that a query which has been taken over must read
  * @param directoryGroups the groups of an identity provider's user, whose grants another node
  *     checks again; null for a local user
+ * @param policies those of the query's tables for its user, which outlast a change of the
+ *     configuration like {@code pinnedTables}
  */
 public record QueryContext(
     List<ViewDefinition> views,
@@ -34,9 +38,15 @@ public record QueryContext(
     boolean isTableInput,
     boolean includesText,
     List<PinnedTable> pinnedTables,
-    @Nullable List<String> directoryGroups) {
+    @Nullable List<String> directoryGroups,
+    List<PolicyConfig> policies) {
   public static final QueryContext EMPTY =
       new QueryContext(List.of(), List.of(), List.of(), false, Map.of(), List.of(), false, false);
+
+  /** A context that an earlier release stored has no {@code policies}. */
+  public QueryContext {
+    policies = Objects.requireNonNullElse(policies, List.of());
+  }
 
   /** Creates a context without {@code pinnedTables}. */
   public QueryContext(
@@ -58,7 +68,8 @@ public record QueryContext(
         isTableInput,
         includesText,
         List.of(),
-        null);
+        null,
+        List.of());
   }
 
   /**
@@ -102,7 +113,8 @@ public record QueryContext(
         isTableInput,
         includesText,
         pinnedTables,
-        directoryGroups);
+        directoryGroups,
+        policies);
   }
 
   public QueryContext withoutViews(List<String> names) {
@@ -116,7 +128,8 @@ public record QueryContext(
         isTableInput,
         includesText,
         pinnedTables,
-        directoryGroups);
+        directoryGroups,
+        policies);
   }
 
   public QueryContext withPinnedTables(List<PinnedTable> tables) {
@@ -130,7 +143,8 @@ public record QueryContext(
         isTableInput,
         includesText,
         tables,
-        directoryGroups);
+        directoryGroups,
+        policies);
   }
 
   public QueryContext withDirectoryGroups(List<String> groups) {
@@ -144,7 +158,23 @@ public record QueryContext(
         isTableInput,
         includesText,
         pinnedTables,
-        groups);
+        groups,
+        policies);
+  }
+
+  public QueryContext withPolicies(List<PolicyConfig> newPolicies) {
+    return new QueryContext(
+        views,
+        droppedViews,
+        temporaryTables,
+        isInsert,
+        parameters,
+        binaryColumns,
+        isTableInput,
+        includesText,
+        pinnedTables,
+        directoryGroups,
+        newPolicies);
   }
 
   public QueryContext withOutputFormat(
@@ -159,7 +189,8 @@ public record QueryContext(
         isForTable,
         needsText,
         pinnedTables,
-        directoryGroups);
+        directoryGroups,
+        policies);
   }
 
   /** Counts the text of {@code views} and {@code parameters}. */

@@ -585,7 +585,8 @@ public class ClusterTest {
         config.planner(),
         config.limits(),
         config.postgres(),
-        config.security());
+        config.security(),
+        List.of());
   }
 
   /** Resubmits after a refusal, as a client does: a slow machine may time a commit out. */

@@ -141,7 +141,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** Gives one running node the cluster's first configuration file with {@code change} applied. */
-  void updateConfig(int nodeIndex, UnaryOperator<String> change) throws IOException {
+  public void updateConfig(int nodeIndex, UnaryOperator<String> change) throws IOException {
     runningNodes.get(nodeIndex).updateConfig(loadChangedConfig(change));
   }
 

@@ -25,7 +25,9 @@ final class ExplainFormatter {
     for (StageReport stage : stages) {
       lines.add(formatHeading(stage));
       lines.add(formatEstimate(stage, access));
-      stage.sql().lines().forEach(line -> lines.add("    " + line));
+      (access.hasPolicies() ? QueryAccess.HIDDEN_SQL : stage.sql())
+          .lines()
+          .forEach(line -> lines.add("    " + line));
     }
     return lines;
   }
@@ -58,7 +60,9 @@ final class ExplainFormatter {
               stage.startMs(),
               formatCount(stage.bytes(), access),
               access.hasHiddenRows() ? "hidden" : stage.state()));
-      stage.sql().lines().forEach(line -> lines.add("    " + line));
+      (access.hasPolicies() ? QueryAccess.HIDDEN_SQL : stage.sql())
+          .lines()
+          .forEach(line -> lines.add("    " + line));
     }
     for (SwitchReport planSwitch : report.switches()) {
       lines.add(

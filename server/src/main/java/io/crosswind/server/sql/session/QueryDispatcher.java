@@ -28,6 +28,7 @@ import io.crosswind.server.sql.evaluation.LocalEvaluator;
 import io.crosswind.server.sql.evaluation.RowStream;
 import io.crosswind.server.sql.parameter.SessionParameters;
 import io.crosswind.server.sql.parser.StatementParser;
+import io.crosswind.server.sql.policy.UserPolicies;
 import io.crosswind.server.sql.systemcatalog.CatalogRewriter;
 import io.crosswind.server.sql.systemcatalog.SystemTables;
 import io.crosswind.server.sql.temporary.TemporaryTables;
@@ -156,6 +157,7 @@ public final class QueryDispatcher {
   public void checkResultGrants(Client client, QueryReport report) {
     User user = accessControl.getUser(client);
     user.findRevokedRelation(report.access())
+        .or(() -> requests.selectPolicies(user).findChangedTable(report.access()))
         .ifPresent(relation -> {
           throw accessControl.denyTable(client, relation, report.sql());
         });
@@ -207,15 +209,12 @@ public final class QueryDispatcher {
       List<@Nullable String> parameterValues,
       long receivedNanos,
       CancellationToken cancellation) {
+    User user = accessControl.getUser(client);
+    QueryContext userContext =
+        (client.identity() == null ? context : context.withDirectoryGroups(user.groups()))
+            .withPolicies(requests.selectPolicies(user).retainTables(query.tables()).policies());
     QueryRequest request =
-        session.createRequest(
-            client,
-            query,
-            client.identity() == null
-                ? context
-                : context.withDirectoryGroups(accessControl.getUser(client).groups()),
-            parameterValues,
-            receivedNanos);
+        session.createRequest(client, query, userContext, parameterValues, receivedNanos);
     if (config.get().limits().maxEstimateMs() > 0
         && !query.tables().isEmpty()
         && !request.options().assumedConditions().isEmpty()) {
@@ -340,7 +339,10 @@ public final class QueryDispatcher {
       String event, Client client, QueryRequest request, long maxStalenessMillis) {
     return request.withSubmitter(
         new Submitter(
-            accessControl.getUser(client).describeAccess(request.query().relations()),
+            new UserPolicies(request.origin().context().policies())
+                .recordPolicies(
+                    accessControl.getUser(client).describeAccess(request.query().relations()),
+                    request.query().tables()),
             id -> recordQuery(event, client, request.query(), id),
             maxStalenessMillis));
   }

@@ -36,6 +36,8 @@ import io.crosswind.server.sql.evaluation.LocalEvaluator;
 import io.crosswind.server.sql.parameter.SessionParameters;
 import io.crosswind.server.sql.parameter.SettingsRewriter;
 import io.crosswind.server.sql.parser.Statement;
+import io.crosswind.server.sql.policy.PolicyRewriter;
+import io.crosswind.server.sql.policy.UserPolicies;
 import io.crosswind.server.sql.systemcatalog.CatalogRewriter;
 import io.crosswind.server.sql.systemcatalog.SystemTables;
 import io.crosswind.server.sql.view.ViewCatalog;
@@ -400,11 +402,37 @@ public final class RequestFactory implements RequestBuilder {
       accessControl.awaitClusterComparison();
     }
     QueryRequest rewritten = rewriteCatalog(client, request);
+    ClientQuery origin = request.origin();
+    User user = accessControl.getUser(client);
+    UserPolicies policies =
+        selectPolicies(user)
+            .replacePolicies(origin.context().policies())
+            .retainTables(request.query().tables());
+    policies.checkGrantedViews(request.query(), user);
     return new QueryRequest(
-        request.origin(),
-        UnreachablePartitions.removePartitions(
-            rewritten.query(), request.origin().skippedSources(), views::isBarrierView),
+        origin.withContext(origin.context().withPolicies(policies.policies())),
+        PolicyRewriter.applyPolicies(
+            UnreachablePartitions.removePartitions(
+                rewritten.query(), origin.skippedSources(), views::isBarrierView),
+            policies,
+            sql -> analyzePolicy(origin, sql)),
         rewritten.parameterValues());
+  }
+
+  UserPolicies selectPolicies(User user) {
+    return UserPolicies.selectPolicies(config.get().policies(), user);
+  }
+
+  /** The session's settings, views and temporary tables must not change what a policy names. */
+  private AnalyzedQuery analyzePolicy(ClientQuery origin, String sql) {
+    List<PinnedTable> pinnedTables = origin.context().pinnedTables();
+    return database.analyzeSubmittedQuery(
+        sql,
+        List.of(),
+        SessionSettings.createDefault(config.get().postgres().timeZone()),
+        origin.user(),
+        QueryContext.EMPTY,
+        pinnedTables.isEmpty() ? null : services.restoreCatalog(pinnedTables));
   }
 
   private QueryRequest rewriteCatalog(Client client, QueryRequest request) {

@@ -6,10 +6,13 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.PolicyConfig;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.security.Grant;
 import io.crosswind.server.security.User;
+import io.crosswind.server.sql.policy.PolicyRewriter;
+import io.crosswind.server.sql.policy.UserPolicies;
 import io.crosswind.server.sql.systemcatalog.CatalogRewriter;
 import io.crosswind.server.sql.systemcatalog.SystemTables;
 import io.crosswind.server.telemetry.ClusterStatus;
@@ -18,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Finds the configured tables and views that not even an administrator could read on a node. */
 public final class SchemaChecker {
@@ -57,6 +61,19 @@ public final class SchemaChecker {
         if (!messages.contains(failure.getMessage())) {
           messages.add("view \"%s\": %s".formatted(name, failure.getMessage()));
         }
+      }
+    }
+    Function<String, AnalyzedQuery> analyzer =
+        sql -> database.analyzeQuery(sql, List.of(), settings, ADMINISTRATOR.name());
+    for (PolicyConfig policy : config.policies()) {
+      try {
+        var _ =
+            PolicyRewriter.applyPolicies(
+                analyzer.apply("TABLE public." + SqlText.quoteIdentifier(policy.table())),
+                new UserPolicies(List.of(policy)),
+                analyzer);
+      } catch (QueryException failure) {
+        messages.add("policy for group \"%s\": %s".formatted(policy.group(), failure.getMessage()));
       }
     }
     return messages;
