@@ -14,6 +14,7 @@ import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Quantity;
 import io.crosswind.planner.cost.QueryCorrections;
 import io.crosswind.planner.cost.WorkFormulas;
+import io.crosswind.planner.plan.JoinKeys;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.schema.Catalog;
@@ -381,6 +382,7 @@ public final class Dataflow {
                 .addSeconds(
                     engine == Engine.JAVA
                         ? correctWindowSeconds(operator, estimates.getFirst(), placements)
+                            + correctJoinSeconds(operator, estimates)
                         : 0),
             shape,
             logicalKey);
@@ -453,6 +455,23 @@ public final class Dataflow {
         - OperatorEstimator.estimateOperator(window, List.of(input.withCost(Cost.ZERO)))
             .cost()
             .cpuSeconds();
+  }
+
+  /** Returns what a join on a disjunction costs more in Java, which hashes each operand's keys. */
+  private static double correctJoinSeconds(Relation operator, List<Estimate> inputs) {
+    int indexCount =
+        operator instanceof Relation.Join join ? JoinKeys.listAlternatives(join).size() : 0;
+    if (indexCount == 0) {
+      return 0;
+    }
+    Estimate nestedLoop =
+        OperatorEstimator.estimateOperator(
+            operator, Lists.transform(inputs, each -> each.withCost(Cost.ZERO)));
+    return WorkFormulas.estimateJoinSeconds(
+            indexCount * inputs.getFirst().rowCount(),
+            indexCount * inputs.getLast().rowCount(),
+            nestedLoop.rowCount())
+        - nestedLoop.cost().cpuSeconds();
   }
 
   private Operand createOperand(Read read, List<Placement> placements, Engine engine) {

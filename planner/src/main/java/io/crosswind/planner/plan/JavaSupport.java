@@ -108,7 +108,10 @@ public record JavaSupport(SessionSettings settings, DatabaseLocale locale) {
           call.arguments().stream().allMatch(this::canRead) && canEvaluateCall(call);
       case Scalar.Comparison(var comparator, var left, var right) ->
           canCompare(comparator, left.type(), right.type()) && canRead(left) && canRead(right);
-      case Scalar.ArrayComparison comparison -> canEvaluateInList(comparison);
+      case Scalar.ArrayComparison comparison ->
+          JavaTemplates.lowerMembershipTest(comparison)
+              .map(this::canEvaluate)
+              .orElseGet(() -> canEvaluateInList(comparison));
       case Scalar.And(var operands) -> canEvaluateAll(operands);
       case Scalar.Or(var operands) -> canEvaluateAll(operands);
       case Scalar.Not(var operand) -> canEvaluate(operand);

@@ -2,7 +2,9 @@ package io.crosswind.planner.plan;
 
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.Types;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Rewrites the syntax that the algebra keeps as templates into scalars that Java evaluates. */
@@ -35,6 +37,32 @@ public final class JavaTemplates {
           case "(? IS NOT FALSE)" -> new Scalar.Not(testTruth(first, Scalar.Constant.FALSE));
           default -> null;
         });
+  }
+
+  /**
+   * Returns {@code x = ANY (ARRAY[a, b])} as {@code x = a OR x = b}, unless the array is constant.
+   */
+  public static Optional<Scalar> lowerMembershipTest(Scalar.ArrayComparison comparison) {
+    if (comparison.comparator() != Scalar.Comparator.EQUAL
+        || !comparison.isAny()
+        || !(comparison.array() instanceof Scalar.ArrayConstructor(var elements, var type))
+        || Scalars.listVariables(comparison.array()).isEmpty()
+        || elements.size() > JoinKeys.MAX_ALTERNATIVE_COUNT
+        // Nested tests would multiply their operand at each level.
+        || Scalars.contains(comparison.left(), Scalar.ArrayComparison.class::isInstance)
+        || elements.stream()
+            .anyMatch(each ->
+                Types.isArray(each.type())
+                    || !Objects.equals(each.type().collation(), type.collation())
+                    || Scalars.needsGuard(each))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Scalars.disjoin(
+            elements.stream()
+                .map(
+                    each -> new Scalar.Comparison(Scalar.Comparator.EQUAL, comparison.left(), each))
+                .toList()));
   }
 
   /** Ignores a NULL operand, and keeps the first of two equal ones. */

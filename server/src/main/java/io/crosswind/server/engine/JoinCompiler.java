@@ -4,20 +4,20 @@ import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.plan.JoinKeys;
 import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.engine.expression.ExpressionCompiler;
 import io.crosswind.server.engine.key.KeyColumn;
 import io.crosswind.server.engine.operator.HashJoin;
 import io.crosswind.server.engine.operator.JoinDefinition;
+import io.crosswind.server.engine.operator.JoinDefinition.KeyAlternative;
 import io.crosswind.server.engine.operator.RangeCondition;
 import io.crosswind.server.engine.runtime.RowSource;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,7 +34,7 @@ final class JoinCompiler {
     List<Scalar.Comparison> equalities = new ArrayList<>();
     List<Scalar> residual = new ArrayList<>();
     for (Scalar conjunct : Scalars.listConjuncts(join.condition())) {
-      orientComparison(conjunct, leftVariables)
+      JoinKeys.orientComparison(conjunct, leftVariables)
           .filter(comparison ->
               comparison.comparator() == Scalar.Comparator.EQUAL
                   || comparison.comparator() == Scalar.Comparator.NOT_DISTINCT)
@@ -51,8 +51,17 @@ final class JoinCompiler {
     List<KeyColumn> rightKeys =
         equalities.stream().map(equality -> addKey(equality.right(), rightColumns)).toList();
 
+    List<KeyAlternative> alternatives =
+        JoinKeys.listAlternatives(join).stream()
+            .map(keys ->
+                new KeyAlternative(
+                    keys.stream().map(key -> addKey(key.left(), leftColumns)).toList(),
+                    keys.stream().map(key -> addKey(key.right(), rightColumns)).toList()))
+            .toList();
     RangeCondition range =
-        equalities.isEmpty() ? findRange(join, residual, leftColumns, rightColumns) : null;
+        equalities.isEmpty() && alternatives.isEmpty()
+            ? findRange(join, residual, leftColumns, rightColumns)
+            : null;
 
     // No expression refers to the column of a computed key.
     List<Variable> layout =
@@ -71,9 +80,10 @@ final class JoinCompiler {
                 .map(equality -> equality.comparator() == Scalar.Comparator.NOT_DISTINCT)
                 .toList(),
             range,
+            alternatives,
             residual.isEmpty() ? null : expressions.compileFilter(residual),
             outputs.stream().map(expressions::findColumn).toList(),
-            range == null
+            range == null && alternatives.isEmpty()
                 ? used.stream().map(expressions::findColumn).collect(Collectors.toSet())
                 : IntStream.range(0, layout.size()).boxed().collect(Collectors.toSet()),
             layout.stream()
@@ -100,7 +110,8 @@ final class JoinCompiler {
     Map<Scalar, Scalar> upperBounds = new LinkedHashMap<>();
     Set<Variable> leftVariables = Set.copyOf(join.left().columns());
     for (Scalar conjunct : conjuncts) {
-      Scalar.Comparison comparison = orientComparison(conjunct, leftVariables).orElse(null);
+      Scalar.Comparison comparison =
+          JoinKeys.orientComparison(conjunct, leftVariables).orElse(null);
       if (comparison != null
           && comparison.comparator() != Scalar.Comparator.NOT_EQUAL
           && !Scalars.needsGuard(comparison)
@@ -137,29 +148,8 @@ final class JoinCompiler {
   static boolean hasEqualityKey(Relation.Join join) {
     Set<Variable> leftVariables = Set.copyOf(join.left().columns());
     return Scalars.listConjuncts(join.condition()).stream()
-        .flatMap(conjunct -> orientComparison(conjunct, leftVariables).stream())
+        .flatMap(conjunct -> JoinKeys.orientComparison(conjunct, leftVariables).stream())
         .anyMatch(comparison -> comparison.comparator() == Scalar.Comparator.EQUAL);
-  }
-
-  /** Returns a comparison of one expression of each input, with the left input's first. */
-  private static Optional<Scalar.Comparison> orientComparison(
-      Scalar conjunct, Set<Variable> leftVariables) {
-    if (!(conjunct instanceof Scalar.Comparison(var comparator, var first, var second))
-        || VectorType.of(first.type()) != VectorType.of(second.type())) {
-      return Optional.empty();
-    }
-    return Stream.of(
-            new Scalar.Comparison(comparator, first, second),
-            new Scalar.Comparison(comparator.commute(), second, first))
-        .filter(candidate -> {
-          Set<Variable> left = Scalars.listVariables(candidate.left());
-          Set<Variable> right = Scalars.listVariables(candidate.right());
-          return !left.isEmpty()
-              && !right.isEmpty()
-              && leftVariables.containsAll(left)
-              && Collections.disjoint(leftVariables, right);
-        })
-        .findFirst();
   }
 
   private static KeyColumn addKey(Scalar key, List<Scalar> columns) {

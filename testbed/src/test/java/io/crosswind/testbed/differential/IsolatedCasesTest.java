@@ -60,7 +60,6 @@ class IsolatedCasesTest {
   }
 
   @Test
-  @IntermittentFailure("an outer join on a disjunction or an array compares all pairs of rows")
   void leftJoinsOnAListOfColumnsWithinTheTimeout() {
     List<CaseFile> files = new ArrayList<>(CaseFile.readFiles(_ -> false));
     files.add(

@@ -59,6 +59,9 @@ public record ExpressionCompiler(
           applyBinary(
               Comparisons.createComparison(comparison),
               List.of(comparison.left(), comparison.right()));
+      case Scalar.ArrayComparison comparison
+          when ConstantArrays.listElements(comparison.array()).isEmpty() ->
+          compileScalar(JavaTemplates.lowerMembershipTest(comparison).orElseThrow());
       case Scalar.ArrayComparison(_, boolean isAny, var left, var array) ->
           applyUnary(
               Comparisons.createInList(

@@ -7,6 +7,7 @@ import io.crosswind.server.engine.expression.RowFilter;
 import io.crosswind.server.engine.key.KeyColumn;
 import io.crosswind.server.engine.key.Keys;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isNullSafe for each key, whether NULL matches NULL
  * @param range null if the join has keys or no bounds
+ * @param alternatives if there are any, the join has no keys, and a match is equal in one of them
  * @param residual the rest of the condition, over the columns of both inputs; null if there is none
  * @param usedColumns the columns that the residual or the output reads
  * @param types the storage type of each column
@@ -26,11 +28,15 @@ public record JoinDefinition(
     List<KeyColumn> rightKeys,
     List<Boolean> isNullSafe,
     @Nullable RangeCondition range,
+    List<KeyAlternative> alternatives,
     @Nullable RowFilter residual,
     List<Integer> outputColumns,
     Set<Integer> usedColumns,
     List<VectorType> types,
     int leftColumnCount) {
+
+  /** The keys of one operand of a disjunction. */
+  public record KeyAlternative(List<KeyColumn> leftKeys, List<KeyColumn> rightKeys) {}
 
   /** The kinds of rows that a join returns. */
   public enum Output {
@@ -48,6 +54,24 @@ public record JoinDefinition(
         case ANTI -> Set.of(UNMATCHED_LEFT);
       };
     }
+  }
+
+  /**
+   * Returns the definition of a table that indexes the rows by {@code alternative}, and stores
+   * none.
+   */
+  JoinDefinition createIndexDefinition(KeyAlternative alternative) {
+    return new JoinDefinition(
+        alternative.leftKeys(),
+        alternative.rightKeys(),
+        Collections.nCopies(alternative.leftKeys().size(), false),
+        null,
+        List.of(),
+        null,
+        List.of(),
+        Set.of(),
+        types,
+        leftColumnCount);
   }
 
   List<KeyColumn> getKeys(boolean isLeft) {

@@ -54,13 +54,21 @@ final class JoinProbe {
         !outputs.contains(Output.PAIRS)
             && !returnsRowsAlone(outputs, !isTableLeft)
             && matchedTableRows.length > 0;
+    pairFinder = createPairFinder();
+  }
+
+  private Consumer<Pairs> createPairFinder() {
     RangeCondition range = definition.range();
-    pairFinder =
-        range == null || table.rows.rowCount() == 0
-            ? marksTableRowsOnly && definition.residual() != null
-                ? this::findUnmatchedPairs
-                : this::findEqualPairs
-            : createRangeFinder(range);
+    if (range != null && table.rows.rowCount() > 0) {
+      return createRangeFinder(range);
+    }
+    if (!definition.alternatives().isEmpty() && table.rows.rowCount() > 0) {
+      var index = new DisjunctionIndex(context, definition, isTableLeft, table.rows);
+      return pairs -> index.findPairs(pairs.batch, pairs::addPairIfNeeded);
+    }
+    return marksTableRowsOnly && definition.residual() != null
+        ? this::findUnmatchedPairs
+        : this::findEqualPairs;
   }
 
   /** Returns whether the join returns rows of one input without a row of the other. */
@@ -296,6 +304,17 @@ final class JoinProbe {
         count += length;
         flushIfFull();
       }
+    }
+
+    /** Returns whether {@code row} needs further pairs. */
+    boolean addPairIfNeeded(int row, int tableRow) {
+      if (needsFirstMatchOnly && matchedRows[row]) {
+        return false;
+      }
+      if (!marksTableRowsOnly || !matchedTableRows[tableRow]) {
+        addPair(row, tableRow);
+      }
+      return true;
     }
 
     void addPair(int row, int tableRow) {
