@@ -21,6 +21,7 @@ Both are one pass over the finished plan (`KeyForwarder`). The simulator sees th
 ## Why the rows are exact
 
 - A replica is deterministic and has the original's inputs, so it has the original's rows. A guard's replica checks the same condition.
+- A top-N with replicas is ordered by all its columns, in the original too, so only identical rows tie. It gets none if a column can hold 1.0 and 1.00.
 - Take the first guarded lookup, in plan order, that has two rows. All before it had at most one, so its keys were right, and its second row reaches the guard.
   The guard is the plan's last stage and waits for all its inputs, even if the result is empty.
 - A stage may raise a data error on the rows of a part of its keys. The plan after a data error forwards no first row.

@@ -1,11 +1,6 @@
-# exactness-111: a left join on a list of columns compares all pairs of rows (open)
+**Fix.** Java builds a hash table for each operand of the OR (`DisjunctionIndex`), and evaluates `= ANY (ARRAY[a, b])` as that OR. A pair belongs to the first operand in whose keys it is equal,
+and the whole condition is checked again, so all join kinds and spilling work as they did. A union of one join for each operand was not built: an outer or anti join would need row identities.
+No plan ships rows to a source that would compare over 10 million pairs, or runs a subquery there that scans a table for each value.
+156,000 rows left-joined to 184,000 across two regions now take 0.45 s in either form.
 
-**Found by** an independent test of exactness. 0.2.0 has it too.
-
-**Symptom.** `trips LEFT JOIN sites ON id IN (origin, destination)`, with 100,000 rows at each of two sources, reached a timeout of 30 s. PostgreSQL takes 0.24 s, and Crosswind's inner join 0.32 s. `= ANY (ARRAY[a, b])` times out under some plans.
-
-**Cause.** By EXPLAIN, the left join keeps its OR and runs in Java without a key. For `= ANY`, a source joins shipped arrays without an index.
-
-**No fix was tried.**
-
-**Test.** `CasesTest.leftJoinsOnAListOfColumnsWithinTheTimeout`, in which both forms timed out. It is marked as intermittent, since more cores may finish in time.
+**Test.** `IsolatedCasesTest.leftJoinsOnAListOfColumnsWithinTheTimeout`, and `cases/disjunctive-joins.sql`.

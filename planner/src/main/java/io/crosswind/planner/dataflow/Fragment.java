@@ -23,8 +23,8 @@ public record Fragment(
   /** The shape of a fragment whose stages measure no quantity. */
   public static final long UNLEARNED_SHAPE = Long.MIN_VALUE;
 
-  public Fragment withInputs(List<FragmentInput> newInputs) {
-    return new Fragment(task, newInputs, placements, estimate, priorRowCount, shape, logicalKey);
+  public Fragment withTask(Task newTask, List<FragmentInput> newInputs) {
+    return new Fragment(newTask, newInputs, placements, estimate, priorRowCount, shape, logicalKey);
   }
 
   public Engine engine() {

@@ -44,6 +44,9 @@ final class JoinPlacer {
   /** Reducing fewer rows takes about a millisecond anywhere. */
   private static final double MIN_REDUCED_ROW_COUNT = 10_000;
 
+  /** A source compares this many pairs of rows in about a second. */
+  private static final double MAX_SHIPPED_PAIR_COUNT = 1e7;
+
   private final PlanBuilder builder;
   private final LogicalQuery query;
   private final Dataflow dataflow;
@@ -167,6 +170,7 @@ final class JoinPlacer {
         || left.getFragments().size() > 1
         || right.columns().isEmpty()
         || right.getEstimate().getByteCount() > SourcePlanner.MAX_PARAMETER_BYTES
+        || isQuadraticAtSources(join, left, right)
         || !dataflow.canApplyAtSources(left, join)) {
       return null;
     }
@@ -189,6 +193,15 @@ final class JoinPlacer {
             true);
     return dataflow.createDataset(
         joined, new Dataset.Properties(false, left.getProperties().partitionKeys(), List.of()));
+  }
+
+  /** Shipped rows have no index, and PostgreSQL hashes only on an equality. */
+  private static boolean isQuadraticAtSources(Join join, Dataset left, Dataset right) {
+    return left.rowCount() * right.rowCount() > MAX_SHIPPED_PAIR_COUNT
+        && KeyFilter.deriveFilters(
+                Scalars.listConjuncts(join.condition()), left.columns(), right, true)
+            .stream()
+            .noneMatch(key -> key.isEquality() && !key.keepsNulls());
   }
 
   /**

@@ -55,6 +55,9 @@ final class JoinPlanner {
   /** A member with more than this fraction of a join's rows is not expected to move to them. */
   private static final double MAX_MOVED_FRACTION = 0.1;
 
+  /** A domain join that is this much slower than key filters scans a table for each value. */
+  private static final double MAX_DOMAIN_EXCESS_SECONDS = 10;
+
   private final PlanBuilder builder;
   private final LogicalQuery query;
   private final Join join;
@@ -164,7 +167,7 @@ final class JoinPlanner {
           findCorrelatedMember(index, outer)
               .map(correlated -> new DomainJoin(builder, correlated, outer).estimateSeconds())
               .orElse(Chooser.INVALID);
-      if (seconds < best.domainSeconds()) {
+      if (seconds < best.domainSeconds() && seconds < filteredSeconds + MAX_DOMAIN_EXCESS_SECONDS) {
         best =
             new Access(
                 filteredSeconds,

@@ -3,16 +3,11 @@ package io.crosswind.planner.physical;
 import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 
-import io.crosswind.planner.algebra.Determinism;
 import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.algebra.Relation;
-import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.Limit;
-import io.crosswind.planner.algebra.Relation.SetOperation;
-import io.crosswind.planner.algebra.Relation.SetOperator;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar.Constant;
-import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.cardinality.Cost;
 import io.crosswind.planner.cardinality.Estimate;
 import io.crosswind.planner.dataflow.Dataflow;
@@ -24,7 +19,6 @@ import io.crosswind.planner.dataflow.FragmentInputAnalysis;
 import io.crosswind.planner.dataflow.Placement;
 import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.dataflow.Task;
-import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.WorkEstimate.Work;
 import io.crosswind.planner.request.Rewrite;
 import java.util.ArrayList;
@@ -69,6 +63,7 @@ final class KeyForwarder {
   private final PlanBuilder builder;
   private final Dataflow dataflow;
   private final SingleRows singleRows;
+  private final Replication replication;
   private final long guardId;
 
   /** Each after its inputs. */
@@ -90,6 +85,7 @@ final class KeyForwarder {
     this.builder = builder;
     dataflow = builder.dataflow;
     singleRows = new SingleRows(builder.query.request.catalog());
+    replication = new Replication(builder.query);
     guardId = builder.query.getKey(builder.query.root, "first rows");
   }
 
@@ -153,7 +149,7 @@ final class KeyForwarder {
   }
 
   private boolean chooseReplication(Dataset dataset) {
-    if (dataset.countParts() > 1 || !canReplicate(getFragment(dataset))) {
+    if (dataset.countParts() > 1 || !replication.canReplicate(getFragment(dataset))) {
       return false;
     }
     List<FragmentInput> inputs = listInputs(dataset);
@@ -162,50 +158,6 @@ final class KeyForwarder {
             deriveKey(dataset, REPLICA),
             inputs.stream().mapToDouble(FragmentInput::countBytes).sum()
                 <= MAX_REPLICATED_INPUT_BYTES);
-  }
-
-  /** Returns whether any evaluation of a fragment of one stage, at any node, has the same rows. */
-  private boolean canReplicate(Fragment fragment) {
-    String node = fragment.placements().getFirst().node();
-    boolean isRepeatable =
-        switch (fragment.task()) {
-          case Task.Evaluation(var engine, var relation, var _) ->
-              (engine == Engine.JAVA
-                      || (engine == Engine.POSTGRES
-                          && !Relations.contains(relation, this::needsCoordinator)))
-                  && Determinism.isDeterministic(relation)
-                  && !Relations.contains(relation, KeyForwarder::choosesAmongEqualValues);
-          case Task.Selection(var keys, var operations) ->
-              keys.isEmpty() && operations.apply(List.of()) instanceof Operation.Guard;
-          default -> false;
-        };
-    return isRepeatable
-        && fragment.fragmentInputs().stream().allMatch(input -> readsAllRows(input, node));
-  }
-
-  /** Other SQL may read the session's state. A row goal's batch is a LIMIT WITH TIES. */
-  private boolean needsCoordinator(Relation operator) {
-    return !(operator instanceof Relation.Input)
-        && !builder.query.canEvaluateInJava(
-            operator instanceof Limit(var input, var order, var offset, var count, var _)
-                ? new Limit(input, order, offset, count, false)
-                : operator);
-  }
-
-  /** Of 1.0 and 1.00, the value that arrives first represents both. */
-  private static boolean choosesAmongEqualValues(Relation operator) {
-    return (operator instanceof Aggregate
-            || (operator instanceof SetOperation set && set.operator() != SetOperator.UNION_ALL))
-        && !operator.columns().stream().allMatch(each -> Types.hasIdentityEquality(each.type()));
-  }
-
-  private static boolean readsAllRows(FragmentInput input, String node) {
-    return switch (input.routing()) {
-      case ALL -> true;
-      case SAME_INDEX -> input.producer().countParts() == 1;
-      case SAME_NODE -> input.producer().getNodeShares().keySet().equals(Set.of(node));
-      case PARTITION, REPLICA -> false;
-    };
   }
 
   /** Returns false if the rows of {@code input} all come from {@code region} in any case. */
@@ -276,9 +228,11 @@ final class KeyForwarder {
       return dataset;
     }
     List<Fragment> fragments = new ArrayList<>();
+    boolean isReplicated = replicableStages.contains(dataset) && replicaNodes.containsKey(dataset);
     for (Fragment fragment : dataset.getFragments()) {
       fragments.add(
-          fragment.withInputs(
+          fragment.withTask(
+              isReplicated ? replication.breakTies(fragment.task()) : fragment.task(),
               fragment.fragmentInputs().stream()
                   .map(input ->
                       fragment.engine() == Engine.SOURCE && input.routing() == Routing.ALL
@@ -315,7 +269,7 @@ final class KeyForwarder {
       }
       inputs.add(readNearest(input));
     }
-    Task task = fragment.task();
+    Task task = replication.breakTies(fragment.task());
     if (task instanceof Task.Evaluation(var engine, var relation, var scans)) {
       UnaryOperator<Relation> limitInput =
           operator ->

@@ -206,6 +206,33 @@ class PlanChoiceTest {
         .noneMatch(stage -> stage.operation() instanceof Operation.Guard);
   }
 
+  @Test
+  void replicatesATopNOnlyInATotalOrder() {
+    String sql =
+        """
+        SELECT page, extra_count FROM (SELECT max(item) AS item, count(extra) AS extra_count FROM
+        (SELECT item, %s AS extra FROM sales ORDER BY user_id LIMIT 20 OFFSET 5) t) s JOIN visits v ON v.key = s.item\
+        """;
+    List<Stage> topNStages =
+        createPlan(sql.formatted("id")).stages().stream()
+            .filter(stage -> evaluates(stage, Relation.Limit.class))
+            .toList();
+    assertThat(topNStages).extracting(stage -> stage.site().node()).contains("home", "far");
+    assertThat(topNStages)
+        .extracting(stage -> ((Operation.Evaluate) stage.operation()).relation())
+        .noneMatch(relation ->
+            Relations.contains(
+                relation,
+                each ->
+                    each instanceof Relation.Limit limit
+                        && !limit.offset().equals(Relation.Limit.NO_OFFSET)
+                        && limit.order().size() < limit.columns().size()));
+    assertThat(listKeyProducers(createPlan(sql.formatted("price")), "far1"))
+        .as("no order separates 1.0 from 1.00")
+        .noneMatch(stage ->
+            stage.site().equals(new Site.Node("far", 0)) && evaluates(stage, Relation.Limit.class));
+  }
+
   private static List<Stage> listKeyProducers(Plan plan, String server) {
     List<Long> producerIds =
         plan.stages().stream()

@@ -49,7 +49,7 @@ class IsolatedCasesTest {
   }
 
   @Test
-  @IntermittentFailure("a node compares all pairs of rows, since it has no index on them")
+  @IntermittentFailure("without rewrites, a node compares all pairs of rows")
   void joinsOnAnInequalityWithinTheTimeoutUnderEveryPlan() {
     try (Fleet fleet =
         CaseFleet.startFleet(PostgresVersions.SAME, CaseFile.readFiles(_ -> false))) {

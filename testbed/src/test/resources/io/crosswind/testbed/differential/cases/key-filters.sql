@@ -29,3 +29,7 @@ WITH hubs AS (SELECT id FROM items ORDER BY id LIMIT 40)
 -- many plans
 SET TimeZone = 'America/New_York';
 SELECT id, count(*) FROM key_pickups JOIN key_scans ON scanned BETWEEN planned AND planned + interval '1 minute' GROUP BY 1;
+
+-- Each replica of a top-N breaks its ties alike, so every chosen row finds its match.
+-- many plans
+SELECT count(*), count(i.id) FROM (SELECT id FROM orders WHERE id BETWEEN 1 AND 4000 ORDER BY id % 2 LIMIT 7 OFFSET 3) o LEFT JOIN items i ON i.id = o.id + 1;
