@@ -4,3 +4,5 @@ No plan ships rows to a source that would compare over 10 million pairs, or runs
 156,000 rows left-joined to 184,000 across two regions now take 0.45 s in either form.
 
 **Test.** `IsolatedCasesTest.leftJoinsOnAListOfColumnsWithinTheTimeout`, and `cases/disjunctive-joins.sql`.
+
+A join on an interval already sorted its points in Java, but was priced as a nested loop: 231 s for a query of 0.7 s. It is now priced as that sort, with at most 10 matches for each row of the larger input.

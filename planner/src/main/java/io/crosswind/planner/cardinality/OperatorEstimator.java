@@ -37,9 +37,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** Estimates the rows of one operator from those of its inputs, and adds PostgreSQL's time. */
 public final class OperatorEstimator {
+  /** The more intervals a table has, the narrower they are, so a point is in few of them. */
+  private static final double MAX_INTERVAL_MATCH_COUNT = 10;
+
   /** PostgreSQL's guess for a set-returning function. */
   private static final double DEFAULT_FUNCTION_ROW_COUNT = 100;
 
@@ -324,6 +328,9 @@ public final class OperatorEstimator {
     boolean isLeftLarger = left.rowCount() >= right.rowCount();
     Estimate larger = isLeftLarger ? left : right;
     double innerRowCount = pairCount * estimateSelectivity(Scalars.conjoin(residual), larger);
+    if (hasInterval(KeyFilter.deriveFilters(residual, left.columns(), right, true))) {
+      innerRowCount = Math.min(innerRowCount, MAX_INTERVAL_MATCH_COUNT * larger.rowCount());
+    }
     double matchedRowCount = Math.min(innerRowCount, left.rowCount() * matchedFraction);
     double rowCount =
         switch (kind) {
@@ -358,6 +365,18 @@ public final class OperatorEstimator {
                     right.rowCount(),
                     keepsRight || !residual.isEmpty() ? pairCount : matchedRowCount)),
         left.statistics());
+  }
+
+  /** Returns whether {@code bounds} put an expression of one input between two of the other. */
+  private static boolean hasInterval(List<KeyFilter> bounds) {
+    Set<Comparator> below = Set.of(Comparator.LESS, Comparator.LESS_OR_EQUAL);
+    return bounds.stream()
+        .filter(upper -> below.contains(upper.comparator()))
+        .anyMatch(upper ->
+            bounds.stream()
+                .filter(lower -> below.contains(lower.comparator().commute()))
+                .anyMatch(lower ->
+                    lower.target().equals(upper.target()) || lower.key().equals(upper.key())));
   }
 
   private static void restrictValues(

@@ -457,20 +457,27 @@ public final class Dataflow {
             .cpuSeconds();
   }
 
-  /** Returns what a join on a disjunction costs more in Java, which hashes each operand's keys. */
+  /** Returns what a join without equalities costs more in Java, which indexes an OR or a range. */
   private static double correctJoinSeconds(Relation operator, List<Estimate> inputs) {
-    int indexCount =
-        operator instanceof Relation.Join join ? JoinKeys.listAlternatives(join).size() : 0;
-    if (indexCount == 0) {
+    if (!(operator instanceof Relation.Join join) || JoinKeys.hasEquality(join)) {
+      return 0;
+    }
+    int indexCount = JoinKeys.listAlternatives(join).size();
+    if (indexCount == 0 && JoinKeys.findRange(join).isEmpty()) {
       return 0;
     }
     Estimate nestedLoop =
         OperatorEstimator.estimateOperator(
             operator, Lists.transform(inputs, each -> each.withCost(Cost.ZERO)));
+    double leftCount = inputs.getFirst().rowCount();
+    double rightCount = inputs.getLast().rowCount();
+    double sortSeconds =
+        indexCount == 0
+            ? WorkFormulas.estimateSortSeconds(leftCount + rightCount, leftCount + rightCount)
+            : 0;
     return WorkFormulas.estimateJoinSeconds(
-            indexCount * inputs.getFirst().rowCount(),
-            indexCount * inputs.getLast().rowCount(),
-            nestedLoop.rowCount())
+            indexCount * leftCount, indexCount * rightCount, nestedLoop.rowCount())
+        + sortSeconds
         - nestedLoop.cost().cpuSeconds();
   }
 

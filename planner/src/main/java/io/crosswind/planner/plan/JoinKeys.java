@@ -6,15 +6,22 @@ import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.schema.VectorType;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the comparisons by which Java indexes an input of a join. */
 public final class JoinKeys {
   /** Each alternative has a hash table of its own. */
   static final int MAX_ALTERNATIVE_COUNT = 16;
+
+  /** An expression of one input, between expressions of the other. */
+  public record Range(Scalar point, Scalar lower, @Nullable Scalar upper) {}
 
   private JoinKeys() {}
 
@@ -39,6 +46,16 @@ public final class JoinKeys {
         .findFirst();
   }
 
+  /** Returns whether Java hashes {@code join} by a conjunct of its condition. */
+  public static boolean hasEquality(Relation.Join join) {
+    Set<Variable> leftVariables = Set.copyOf(join.left().columns());
+    return Scalars.listConjuncts(join.condition()).stream()
+        .flatMap(conjunct -> orientComparison(conjunct, leftVariables).stream())
+        .map(Scalar.Comparison::comparator)
+        .anyMatch(
+            each -> each == Scalar.Comparator.EQUAL || each == Scalar.Comparator.NOT_DISTINCT);
+  }
+
   /**
    * For a join on a disjunction, returns the equalities of each operand. A matching pair satisfies
    * all those of some operand. Returns none if the join has an equality of its own, or if an
@@ -47,11 +64,7 @@ public final class JoinKeys {
   public static List<List<Scalar.Comparison>> listAlternatives(Relation.Join join) {
     Set<Variable> leftVariables = Set.copyOf(join.left().columns());
     List<Scalar> conjuncts = Scalars.listConjuncts(join.condition());
-    if (conjuncts.stream()
-        .flatMap(conjunct -> orientComparison(conjunct, leftVariables).stream())
-        .map(Scalar.Comparison::comparator)
-        .anyMatch(
-            each -> each == Scalar.Comparator.EQUAL || each == Scalar.Comparator.NOT_DISTINCT)) {
+    if (hasEquality(join)) {
       return List.of();
     }
     for (Scalar conjunct : conjuncts) {
@@ -66,6 +79,37 @@ public final class JoinKeys {
       }
     }
     return List.of();
+  }
+
+  /** Prefers a point with both bounds. A join that can stop at its first match needs both. */
+  public static Optional<Range> findRange(Relation.Join join) {
+    Map<Scalar, Scalar> lowerBounds = new LinkedHashMap<>();
+    Map<Scalar, Scalar> upperBounds = new LinkedHashMap<>();
+    Set<Variable> leftVariables = Set.copyOf(join.left().columns());
+    for (Scalar conjunct : Scalars.listConjuncts(join.condition())) {
+      Scalar.Comparison comparison = orientComparison(conjunct, leftVariables).orElse(null);
+      if (comparison != null
+          && comparison.comparator() != Scalar.Comparator.NOT_EQUAL
+          && !Scalars.needsGuard(comparison)
+          && !VectorType.of(comparison.left().type()).isTextual()) {
+        boolean isLess =
+            comparison.comparator() == Scalar.Comparator.LESS
+                || comparison.comparator() == Scalar.Comparator.LESS_OR_EQUAL;
+        (isLess ? upperBounds : lowerBounds).put(comparison.left(), comparison.right());
+        (isLess ? lowerBounds : upperBounds).put(comparison.right(), comparison.left());
+      }
+    }
+    boolean returnsPairs =
+        join.kind() != Relation.JoinKind.SEMI && join.kind() != Relation.JoinKind.ANTI;
+    Scalar point =
+        Stream.concat(
+                lowerBounds.keySet().stream().filter(upperBounds::containsKey),
+                lowerBounds.keySet().stream().filter(_ -> returnsPairs))
+            .findFirst()
+            .orElse(null);
+    return Optional.ofNullable(point)
+        .map(each ->
+            new Range(each, Objects.requireNonNull(lowerBounds.get(each)), upperBounds.get(each)));
   }
 
   private static Scalar lowerArray(Scalar operand) {

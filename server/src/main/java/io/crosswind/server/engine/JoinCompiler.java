@@ -14,15 +14,11 @@ import io.crosswind.server.engine.operator.JoinDefinition.KeyAlternative;
 import io.crosswind.server.engine.operator.RangeCondition;
 import io.crosswind.server.engine.runtime.RowSource;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Splits a join's condition into hash keys or bounds, and a residual. */
 final class JoinCompiler {
@@ -60,7 +56,9 @@ final class JoinCompiler {
             .toList();
     RangeCondition range =
         equalities.isEmpty() && alternatives.isEmpty()
-            ? findRange(join, residual, leftColumns, rightColumns)
+            ? JoinKeys.findRange(join)
+                .map(each -> compileRange(each, leftVariables, leftColumns, rightColumns))
+                .orElse(null)
             : null;
 
     // No expression refers to the column of a computed key.
@@ -100,47 +98,18 @@ final class JoinCompiler {
         0);
   }
 
-  /** Prefers a point with both bounds. A join that can stop at its first match needs both. */
-  private static @Nullable RangeCondition findRange(
-      Relation.Join join,
-      List<Scalar> conjuncts,
+  private static RangeCondition compileRange(
+      JoinKeys.Range range,
+      Set<Variable> leftVariables,
       List<Scalar> leftColumns,
       List<Scalar> rightColumns) {
-    Map<Scalar, Scalar> lowerBounds = new LinkedHashMap<>();
-    Map<Scalar, Scalar> upperBounds = new LinkedHashMap<>();
-    Set<Variable> leftVariables = Set.copyOf(join.left().columns());
-    for (Scalar conjunct : conjuncts) {
-      Scalar.Comparison comparison =
-          JoinKeys.orientComparison(conjunct, leftVariables).orElse(null);
-      if (comparison != null
-          && comparison.comparator() != Scalar.Comparator.NOT_EQUAL
-          && !Scalars.needsGuard(comparison)
-          && !VectorType.of(comparison.left().type()).isTextual()) {
-        boolean isLess =
-            comparison.comparator() == Scalar.Comparator.LESS
-                || comparison.comparator() == Scalar.Comparator.LESS_OR_EQUAL;
-        (isLess ? upperBounds : lowerBounds).put(comparison.left(), comparison.right());
-        (isLess ? lowerBounds : upperBounds).put(comparison.right(), comparison.left());
-      }
-    }
-    boolean returnsPairs =
-        join.kind() != Relation.JoinKind.SEMI && join.kind() != Relation.JoinKind.ANTI;
-    Scalar point =
-        Stream.concat(
-                lowerBounds.keySet().stream().filter(upperBounds::containsKey),
-                lowerBounds.keySet().stream().filter(_ -> returnsPairs))
-            .findFirst()
-            .orElse(null);
-    if (point == null) {
-      return null;
-    }
-    boolean isPointLeft = leftVariables.containsAll(Scalars.listVariables(point));
+    boolean isPointLeft = leftVariables.containsAll(Scalars.listVariables(range.point()));
     List<Scalar> boundColumns = isPointLeft ? rightColumns : leftColumns;
-    Scalar upper = upperBounds.get(point);
+    Scalar upper = range.upper();
     return new RangeCondition(
         isPointLeft,
-        addKey(point, isPointLeft ? leftColumns : rightColumns),
-        addKey(Objects.requireNonNull(lowerBounds.get(point)), boundColumns),
+        addKey(range.point(), isPointLeft ? leftColumns : rightColumns),
+        addKey(range.lower(), boundColumns),
         upper == null ? null : addKey(upper, boundColumns));
   }
 

@@ -233,6 +233,17 @@ class PlanChoiceTest {
             stage.site().equals(new Site.Node("far", 0)) && evaluates(stage, Relation.Limit.class));
   }
 
+  @Test
+  void estimatesAJoinOnAnIntervalOrADisjunctionAsLinear() {
+    String sql = "SELECT count(*), sum(t.code_id) FROM bills b LEFT JOIN tariffs t ON t.code_id ";
+    for (String condition :
+        List.of("BETWEEN b.amount AND b.amount + 1", "IN (b.amount, b.amount + 1)")) {
+      assertThat(createPlan(sql + condition).stages())
+          .as(condition)
+          .allMatch(stage -> stage.work().expected().cpuSeconds() < 30);
+    }
+  }
+
   private static List<Stage> listKeyProducers(Plan plan, String server) {
     List<Long> producerIds =
         plan.stages().stream()
