@@ -29,7 +29,8 @@ public record Catalog(
     Map<TableName, QueryError> unavailableTables,
     @Nullable SourceProfile localProfile,
     PendingImports pendingImports,
-    Map<TableName, List<Column>> viewColumns) {
+    Map<TableName, List<Column>> viewColumns,
+    List<ForeignKey> foreignKeys) {
   private static final Set<String> BYTE_ORDER_COLLATIONS = Set.of("C", "POSIX", "ucs_basic");
 
   /** Creates a catalog without views. */
@@ -53,7 +54,8 @@ public record Catalog(
         unavailableTables,
         localProfile,
         pendingImports,
-        Map.of());
+        Map.of(),
+        List.of());
   }
 
   /** Creates a catalog that no private PostgreSQL holds yet. */
@@ -89,7 +91,8 @@ public record Catalog(
         unavailableTables,
         localProfile,
         pendingImports,
-        viewColumns);
+        viewColumns,
+        foreignKeys);
   }
 
   public Catalog withViewColumns(Map<TableName, List<Column>> newViewColumns) {
@@ -103,7 +106,23 @@ public record Catalog(
         unavailableTables,
         localProfile,
         pendingImports,
-        newViewColumns);
+        newViewColumns,
+        foreignKeys);
+  }
+
+  public Catalog withForeignKeys(List<ForeignKey> newForeignKeys) {
+    return new Catalog(
+        schemaVersion,
+        locale,
+        tables,
+        sources,
+        userTypes,
+        collationDefinitions,
+        unavailableTables,
+        localProfile,
+        pendingImports,
+        viewColumns,
+        newForeignKeys);
   }
 
   /** Returns the definitions that this catalog assumes for tables that {@code source} has. */

@@ -12,6 +12,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.DatabaseLocale;
+import io.crosswind.planner.schema.ForeignKey;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.PendingImports;
 import io.crosswind.planner.schema.ServerEnvironment;
@@ -112,6 +113,7 @@ final class CatalogMerger {
         new PendingImports(
             locale.equals(decidedLocale) ? List.of() : Locales.listDecidingSources(config, schemas),
             pendingSourcesByTable);
+    List<ForeignKey> foreignKeys = ForeignKeyMerger.mergeForeignKeys(schemas, tables.values());
     List<Object> definitions =
         List.of(
             pendingImports,
@@ -119,17 +121,19 @@ final class CatalogMerger {
             profiles,
             types.listTypes(),
             types.listCollationDefinitions(),
-            unavailableTables);
+            unavailableTables,
+            foreignKeys);
     return new Catalog(
-        hashSchema(definitions, tables.values()),
-        locale,
-        Collections.unmodifiableMap(tables),
-        Collections.unmodifiableMap(profiles),
-        types.listTypes(),
-        types.listCollationDefinitions(),
-        Collections.unmodifiableMap(unavailableTables),
-        null,
-        pendingImports);
+            hashSchema(definitions, tables.values()),
+            locale,
+            Collections.unmodifiableMap(tables),
+            Collections.unmodifiableMap(profiles),
+            types.listTypes(),
+            types.listCollationDefinitions(),
+            Collections.unmodifiableMap(unavailableTables),
+            null,
+            pendingImports)
+        .withForeignKeys(foreignKeys);
   }
 
   private static LogicalTable getSourceTable(TableName name, SourceTable stored, TypeMerger types) {

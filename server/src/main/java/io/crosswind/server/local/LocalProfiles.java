@@ -63,15 +63,16 @@ final class LocalProfiles {
                     source.environment(),
                     source.identity())));
     return new Catalog(
-        catalog.schemaVersion(),
-        catalog.locale(),
-        catalog.tables(),
-        Collections.unmodifiableMap(sources),
-        catalog.userTypes(),
-        catalog.collationDefinitions(),
-        catalog.unavailableTables(),
-        local,
-        catalog.pendingImports());
+            catalog.schemaVersion(),
+            catalog.locale(),
+            catalog.tables(),
+            Collections.unmodifiableMap(sources),
+            catalog.userTypes(),
+            catalog.collationDefinitions(),
+            catalog.unavailableTables(),
+            local,
+            catalog.pendingImports())
+        .withForeignKeys(catalog.foreignKeys());
   }
 
   /**

@@ -2,6 +2,7 @@ package io.crosswind.server.source;
 
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.DatabaseLocale;
+import io.crosswind.planner.schema.ForeignKey;
 import io.crosswind.planner.schema.ServerEnvironment;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
@@ -35,15 +36,17 @@ public record SourceSchema(
     boolean hasStandardMoney,
     List<TableName> childTables,
     List<TableName> lockedViews,
-    List<TableOid> tableOids) {
+    List<TableOid> tableOids,
+    List<ForeignKey> foreignKeys) {
 
   /** A table's OID, which stays when it moves to another schema. */
   public record TableOid(TableName name, long oid) {}
 
-  /** A stored schema may lack the last two components. */
+  /** A stored schema may lack the last three components. */
   public SourceSchema {
     lockedViews = Objects.requireNonNullElse(lockedViews, List.of());
     tableOids = Objects.requireNonNullElse(tableOids, List.of());
+    foreignKeys = Objects.requireNonNullElse(foreignKeys, List.of());
   }
 
   /** An {@code OPAQUE} type is a base type, or a range with its own functions. */
@@ -157,7 +160,8 @@ public record SourceSchema(
         hasStandardMoney,
         childTables,
         lockedViews,
-        tableOids);
+        tableOids,
+        foreignKeys);
   }
 
   /** Takes the definition of each locked view from {@code previous}, if the view is unchanged. */
@@ -189,7 +193,8 @@ public record SourceSchema(
         hasStandardMoney,
         childTables,
         missingViews,
-        tableOids);
+        tableOids,
+        foreignKeys);
   }
 
   /**
@@ -208,7 +213,8 @@ public record SourceSchema(
         hasStandardMoney,
         childTables,
         lockedViews,
-        tableOids);
+        tableOids,
+        foreignKeys);
   }
 
   public Optional<SourceTable> findTable(TableName name) {

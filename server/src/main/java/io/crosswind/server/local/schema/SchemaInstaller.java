@@ -59,6 +59,7 @@ public final class SchemaInstaller {
   private final BiConsumer<TableName, List<Column>> viewListener;
 
   private final TypeInstaller types;
+  private final ForeignKeyInstaller foreignKeys;
 
   /** By identity: a new catalog shares its unchanged tables with the previous one. */
   private final LoadingCache<LogicalTable, String> definitions =
@@ -79,6 +80,7 @@ public final class SchemaInstaller {
       BiConsumer<TableName, List<Column>> viewListener) {
     this.server = server;
     types = new TypeInstaller(server);
+    foreignKeys = new ForeignKeyInstaller(server);
     this.analyzer = analyzer;
     this.viewSettings = viewSettings;
     this.viewListener = viewListener;
@@ -116,6 +118,7 @@ public final class SchemaInstaller {
             failure -> schema.addMissingRelation(name, failure));
       }
     });
+    foreignKeys.installKeys(catalog.foreignKeys());
     Map<TableName, Long> oids = readRelationOids();
     installedTables.keySet().forEach(name -> schema.relationNames().put(oids.get(name), name));
     installedViews.keySet().retainAll(oids.keySet());
@@ -219,6 +222,7 @@ public final class SchemaInstaller {
       if (definition == null
           || !definition.equals(installedTables.get(table))
           || CatalogObjects.mentionsAny(definition, obsoleteTypes)) {
+        foreignKeys.removeKeysOf(table);
         dropRelation(
             installedTables.getOrDefault(table, "").startsWith("CREATE VIEW ") ? "VIEW" : "TABLE",
             table);

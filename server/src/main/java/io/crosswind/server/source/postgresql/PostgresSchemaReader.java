@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.DatabaseLocale;
+import io.crosswind.planner.schema.ForeignKey;
 import io.crosswind.planner.schema.ServerEnvironment;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
@@ -97,6 +98,7 @@ record PostgresSchemaReader(
             Command.of(SchemaQueries.CHILD_TABLES),
             Command.of(ClockViews.VIEWS_SQL),
             Command.of(SchemaQueries.TABLE_OIDS),
+            Command.of(SchemaQueries.FOREIGN_KEYS),
             Command.of("COMMIT"));
     var clockViews = new ClockViews(parseRows(results.get(6), ClockViews.View.class));
     CommandResult.Row database = results.get(1).getFirstRow();
@@ -113,7 +115,8 @@ record PostgresSchemaReader(
         database.getBoolean(4),
         parseRows(results.get(5), TableName.class),
         clockViews.listLockedViews(),
-        parseRows(results.get(7), SourceSchema.TableOid.class));
+        parseRows(results.get(7), SourceSchema.TableOid.class),
+        parseRows(results.get(8), ForeignKey.class));
   }
 
   @Override

@@ -434,6 +434,19 @@ final class SchemaQueries {
       "SELECT json_build_object('name', json_build_object('schema', nspname, 'name', relname), 'oid', c.oid::bigint) %s ORDER BY c.oid"
           .formatted(READABLE_TABLES);
 
+  /** Each {@code ForeignKey}, except the copies that partitions inherit. */
+  static final String FOREIGN_KEYS =
+      """
+      SELECT json_build_object('name', conname,
+        'table', (SELECT %1$s WHERE c.oid = conrelid), 'columns', ARRAY(%2$s),
+        'referencedTable', (SELECT %1$s WHERE c.oid = confrelid), 'referencedColumns', ARRAY(%3$s))
+      FROM pg_constraint WHERE contype = 'f' AND conparentid = 0 ORDER BY oid\
+      """
+          .formatted(
+              "json_build_object('schema', nspname, 'name', relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace",
+              "SELECT attname FROM pg_attribute WHERE attrelid = conrelid AND attnum = ANY (conkey) ORDER BY array_position(conkey, attnum)",
+              "SELECT attname FROM pg_attribute WHERE attrelid = confrelid AND attnum = ANY (confkey) ORDER BY array_position(confkey, attnum)");
+
   /** The {@link TableName} of each partition or child of a readable table. */
   static final String CHILD_TABLES =
       """
@@ -502,6 +515,7 @@ final class SchemaQueries {
       """
       SELECT concat(sum(definition_hash),
           (SELECT database::text FROM (%s) AS database), (SELECT sum(oid::bigint) FROM pg_cast),
+          (SELECT sum(hashtext(oid || conname)) FROM pg_constraint WHERE contype = 'f' AND conparentid = 0),
           (SELECT sum(hashtext(oid || typdefault)) FROM pg_type WHERE oid >= 16384)),
         concat(sum(statistics_hash)),
         coalesce(json_object_agg(oid, definition_hash # statistics_hash # comments_hash), '{}')
