@@ -115,6 +115,10 @@ class SourceGroupTest {
       assertThat(node.query("SELECT * FROM extended ORDER BY branch"))
           .isEqualTo("1|b1|open; 1|b2|open; 1|b3|open");
       server.executeScript(member, "ALTER TABLE extended ADD vat int DEFAULT 7");
+      if (member.equals("b2")) {
+        assertThat(node.query("SELECT e.vat FROM extended e"))
+            .matches("(?s)42703 .*1 of 3 sources .source \"b3\".*");
+      }
     }
     assertThat(node.query("SELECT sum(vat) FROM extended")).isEqualTo("21");
   }

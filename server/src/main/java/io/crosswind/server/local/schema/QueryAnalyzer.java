@@ -188,6 +188,12 @@ public final class QueryAnalyzer {
       if (error.sqlState().equals(SqlState.UNDEFINED_TABLE)) {
         throw schema.explainMissingRelation(error);
       }
+      if (error.sqlState().equals(SqlState.UNDEFINED_COLUMN)) {
+        PartialColumns.explainMissingColumn(error, sql, schema.catalog())
+            .ifPresent(explained -> {
+              throw explained;
+            });
+      }
       throw failure;
     }
   }
