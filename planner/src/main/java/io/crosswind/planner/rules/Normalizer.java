@@ -56,6 +56,12 @@ public final class Normalizer {
       normalizer.applyRule("ExpandArrayJoins", new ArrayJoins(allocator)::expandArrays);
       normalizer.applyRules(/* isResult= */ false);
     }
+    // It comes last, because other rules would move the rows above the joins again.
+    if (normalizer.hasOperator(WideRows::isTooWide)) {
+      normalizer.applyRule(
+          Rule.ofOperators("PackWideRows", each -> WideRows.packRows(each, allocator)));
+      normalizer.applyRule(createPruningRule(/* keepsNestedOrder= */ true));
+    }
     return OutputFunctions.formatResult(normalizer.relation, request.catalog(), allocator);
   }
 
