@@ -5,6 +5,8 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -26,6 +28,7 @@ final class RetryBudget {
 
   private final LongSupplier nanoClock;
   private final BooleanSupplier hasQuorum;
+  private final Set<String> changedSources = new HashSet<>();
   private int incidentCount;
   private long incidentStartNanos;
   private long lastRetryNanos;
@@ -40,6 +43,16 @@ final class RetryBudget {
     return hasRecovered()
         ? incidentCount >= MAX_INCIDENT_COUNT
         : lastRetryNanos - incidentStartNanos > MAX_INCIDENT_NANOS;
+  }
+
+  /**
+   * Renews the budget for the first schema change of each source. A rolling migration can outlast
+   * one incident, but it ends with the last source.
+   */
+  synchronized void recordSchemaChange(String source) {
+    if (changedSources.add(source)) {
+      incidentCount = 0;
+    }
   }
 
   private boolean hasRecovered() {

@@ -41,6 +41,18 @@ class RetryBudgetTest {
     assertThat(budget.isExhausted()).isTrue();
   }
 
+  @Test
+  void outlastsARollingMigrationButNotOneSourceThatKeepsChanging() {
+    for (int second = 0; second < 60 + 21; second++) {
+      budget.recordSchemaChange("branch_" + Math.min(second, 59));
+      assertThat(budget.isExhausted()).isFalse();
+      assertThat(budget.tryStartRetry()).isTrue();
+      advanceClock(1_000);
+    }
+    budget.recordSchemaChange("branch_59");
+    assertThat(budget.isExhausted()).isTrue();
+  }
+
   private void advanceClock(long millis) {
     nowNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(millis));
   }
