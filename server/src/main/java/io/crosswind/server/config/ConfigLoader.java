@@ -163,7 +163,8 @@ public final class ConfigLoader {
         "password_file",
         "max_connections",
         "replicas");
-    Optional<YamlValue> groupName = source.findValue("group");
+    // An empty value would silently leave the source out of the group's tables.
+    Optional<YamlValue> groupName = source.findNonNullValue("group");
     groupName.ifPresent(name ->
         TableParser.getMembers(membersByGroup, name).add(source.getValue("name").asString()));
     Optional<YamlValue> group = groupName.map(name -> groups.get(name.asString()));

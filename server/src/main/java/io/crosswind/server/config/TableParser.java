@@ -105,7 +105,9 @@ record TableParser(Set<String> sourceNames, Map<String, List<String>> membersByG
   static List<String> getMembers(Map<String, List<String>> membersByGroup, YamlValue name) {
     List<String> members = membersByGroup.get(name.asString());
     if (members == null) {
-      throw name.createError("\"%s\" is not listed under source_groups".formatted(name.asString()));
+      throw name.createError(
+          "\"%s\" is not listed under source_groups, which has %s"
+              .formatted(name.asString(), membersByGroup.keySet()));
     }
     return members;
   }

@@ -123,6 +123,15 @@ public final class YamlValue {
         .map(entry -> createChild(key, entry.getValueNode()));
   }
 
+  /** Like {@link #findValue}, but throws for a key without a value. */
+  public Optional<YamlValue> findNonNullValue(String key) {
+    if (findValue(key).isEmpty()
+        && asMap().keySet().stream().anyMatch(name -> name.asString().equals(key))) {
+      throw createChild(key, node).createError("the value must not be empty");
+    }
+    return findValue(key);
+  }
+
   public YamlValue getValue(String key) {
     return findValue(key).orElseThrow(() -> createChild(key, node).createError("missing key"));
   }

@@ -63,6 +63,13 @@ class TableParserTest {
             new TableConfig.Partition("b", null, "t", Map.of("x", "w"), List.of()));
   }
 
+  @Test
+  void rejectsAnEmptyGroupOfASource() {
+    assertThatThrownBy(
+            () -> TestConfigs.createConfig(directory, 1, SOURCES.replace("group: g", "group: ")))
+        .hasMessageContaining("crosswind.yaml:3: sources[1].group: the value must not be empty");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
