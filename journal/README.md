@@ -91,6 +91,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Sources that have grown apart](catalog-mapping.md)
 - [What the catalog may assume about a source](catalog-proofs.md)
 - [A column that one source renames or drops](catalog-renamed-columns.md)
+- [Foreign keys in the catalog](catalog-foreign-keys.md)
 - [Stale and missing statistics](catalog-statistics.md)
 
 ## Cluster and transport
