@@ -1,7 +1,6 @@
 package io.crosswind.planner.adaptive;
 
 import io.crosswind.planner.cost.CostModel;
-import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.RemainingWork;
 import io.crosswind.planner.plan.ExecutionProgress;
@@ -14,7 +13,6 @@ import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate.Work;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * A move to another server that runs beside the current plan, because only a race tells which ends
@@ -22,7 +20,7 @@ import java.util.stream.Stream;
  *
  * @param running the current plan, with the estimates at the start of the race
  */
-public record Hedge(Plan running, ServerMove move, String reason) {
+public record Hedge(Plan running, ServerMove move, String reason) implements Race {
   private static final double LATENESS_DEVIATION_COUNT = 2.5;
 
   /** That of a scan whose own chunks have corrected its estimate. */
@@ -34,11 +32,19 @@ public record Hedge(Plan running, ServerMove move, String reason) {
   /** Above this, an underestimate explains two late statements better than two stalls do. */
   private static final double MAX_KNOWN_LOG_DEVIATION = 0.5;
 
-  /** The state of a race. */
-  public enum Outcome {
-    UNDECIDED,
-    WON,
-    LOST
+  @Override
+  public Plan rival() {
+    return move.plan();
+  }
+
+  @Override
+  public Prediction prediction() {
+    return move.prediction();
+  }
+
+  @Override
+  public Site origin() {
+    return move.origin();
   }
 
   /** Returns the first of {@code moves} that is worth a race. */
@@ -81,7 +87,7 @@ public record Hedge(Plan running, ServerMove move, String reason) {
                 && findLateSeconds(plan, server, progress, costModel) > 0);
   }
 
-  /** Returns the expected work at the second server. */
+  @Override
   public double sumIdleSeconds() {
     return running.stages().stream()
         .filter(stage -> stage.site().equals(move.origin()))
@@ -90,6 +96,7 @@ public record Hedge(Plan running, ServerMove move, String reason) {
   }
 
   /** The hedge wins by the rule of {@link Comparison}, and loses once it is all but sure to. */
+  @Override
   public Outcome judgeRace(ExecutionProgress progress, CostModel costModel) {
     if (findLateSeconds(running, move.origin(), progress, costModel) > 0) {
       // If both are late, the cause is the work, unless the second server is only slow to start.
@@ -129,24 +136,8 @@ public record Hedge(Plan running, ServerMove move, String reason) {
           || !(stage.site() instanceof Site.Server own && own.server().equals(server.server()))) {
         continue;
       }
-      double inputByteCount =
-          stage.inputs().stream()
-              .flatMap(input -> input.producerIds().stream())
-              .flatMap(id -> Stream.ofNullable(progress.stages().get(id)))
-              .mapToDouble(producer -> (double) producer.progress().byteCount())
-              .sum();
       Work work = stage.work().expected();
-      LoadState load = costModel.getLoad(stage.site());
-      // The server's load includes this very statement.
-      LoadState others =
-          load.findScheduledScan(work)
-              .map(scan -> load.removeScan(scan.table(), work.cpuSeconds()))
-              .orElseGet(() -> load.withBacklog(load.backlog().removeStage(work.cpuSeconds())));
-      double expectedSeconds =
-          others.predictSeconds(work)
-              + costModel.predictStageSeconds(
-                  stage.site(), new Work(work.rowCount(), work.byteCount(), 0), inputByteCount);
-
+      double expectedSeconds = Overrun.predictStatementSeconds(stage, progress, costModel);
       double logDeviation = stage.work().logDeviation();
       double fraction = RemainingWork.getFinishedFraction(dispatched.progress());
       if (fraction > RemainingWork.MIN_SCAN_SAMPLE_FRACTION) {

@@ -32,7 +32,9 @@ public record Quantity(Kind kind, long key) {
     /** The time of a row in one chain of operators. */
     OPERATOR_SECONDS(false, 0.5),
     /** The time of one chain of operators without rows. */
-    STARTUP_SECONDS(false, 0.8);
+    STARTUP_SECONDS(false, 0.8),
+    /** The time of one statement in one form. Only a race measures it. */
+    FORM_SECONDS(false, 3);
 
     final boolean dependsOnConstants;
     final double priorDeviation;
@@ -49,7 +51,9 @@ public record Quantity(Kind kind, long key) {
   }
 
   boolean isPlanSpecific() {
-    return kind == Kind.OPERATOR_SECONDS || kind == Kind.STARTUP_SECONDS;
+    return kind == Kind.OPERATOR_SECONDS
+        || kind == Kind.STARTUP_SECONDS
+        || kind == Kind.FORM_SECONDS;
   }
 
   /** A summand of an estimate, which is proportional to each of {@code quantities}. */

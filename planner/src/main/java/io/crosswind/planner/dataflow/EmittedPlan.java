@@ -5,6 +5,7 @@ import io.crosswind.planner.cost.Quantity;
 import io.crosswind.planner.cost.QueryCorrections;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Stage;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -24,6 +25,18 @@ public final class EmittedPlan {
 
   public Plan getPlan() {
     return plan;
+  }
+
+  /** Returns the shape of each statement that the work model learns from, by its logical key. */
+  public Map<Long, Long> mapStatementShapes() {
+    Map<Long, Long> shapes = new HashMap<>();
+    for (Part part : parts) {
+      Fragment fragment = part.fragment();
+      if (fragment.engine() == Engine.SOURCE && fragment.shape() != Fragment.UNLEARNED_SHAPE) {
+        shapes.put(fragment.logicalKey(), fragment.shape());
+      }
+    }
+    return shapes;
   }
 
   /** Returns how many earlier queries have timed the least known statement of the plan. */

@@ -26,16 +26,30 @@ public record Plan(List<Stage> stages, Input result) {
    * Returns this plan with each site replaced, and new IDs for moved stages and their descendants.
    */
   public Plan mapSites(UnaryOperator<Site> siteMapper) {
+    return mapStages(siteMapper, stage -> stage);
+  }
+
+  /**
+   * Returns this plan with each stage's operation and work replaced, and new IDs for the stages
+   * whose operation changes and their descendants.
+   */
+  public Plan mapStages(UnaryOperator<Stage> stageMapper) {
+    return mapStages(site -> site, stageMapper);
+  }
+
+  private Plan mapStages(UnaryOperator<Site> siteMapper, UnaryOperator<Stage> stageMapper) {
     Map<Long, Long> newIds = new HashMap<>();
     List<Stage> mappedStages = new ArrayList<>(stages.size());
     for (Stage stage : stages) {
       Site site = siteMapper.apply(stage.site());
       List<Input> inputs =
           stage.inputs().stream().map(input -> input.mapProducerIds(newIds)).toList();
-      Stage mapped = stage;
-      if (!site.equals(stage.site()) || !inputs.equals(stage.inputs())) {
+      Stage mapped = stageMapper.apply(stage);
+      if (!site.equals(stage.site())
+          || !inputs.equals(stage.inputs())
+          || !mapped.operation().equals(stage.operation())) {
         mapped =
-            Stage.create(site, stage.operation(), inputs, stage.columnCount(), stage.work())
+            Stage.create(site, mapped.operation(), inputs, stage.columnCount(), mapped.work())
                 .withColumnTypes(stage.columnTypes());
         newIds.put(stage.id(), mapped.id());
       }

@@ -25,6 +25,11 @@ public record Stage(
     return new Stage(id, site, operation, inputs, columnCount, newWork, columnTypes);
   }
 
+  /** Keeps the ID, which {@link Plan#mapStages} then replaces. */
+  public Stage withOperation(Operation newOperation) {
+    return new Stage(id, site, newOperation, inputs, columnCount, work, columnTypes);
+  }
+
   public Stage withColumnTypes(List<ValueType> types) {
     return new Stage(id, site, operation, inputs, columnCount, work, types);
   }

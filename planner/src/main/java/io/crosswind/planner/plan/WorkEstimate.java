@@ -16,6 +16,10 @@ public record WorkEstimate(long logicalKey, Work expected, double logDeviation) 
     return new WorkEstimate(logicalKey, expected, Double.POSITIVE_INFINITY);
   }
 
+  public WorkEstimate withExpected(Work newExpected) {
+    return new WorkEstimate(logicalKey, newExpected, logDeviation);
+  }
+
   /**
    * An amount of work.
    *
@@ -31,6 +35,10 @@ public record WorkEstimate(long logicalKey, Work expected, double logDeviation) 
 
     public Work withPageReads(List<PageReads> newPageReads) {
       return new Work(rowCount, byteCount, cpuSeconds, newPageReads);
+    }
+
+    public Work withCpuSeconds(double newCpuSeconds) {
+      return new Work(rowCount, byteCount, newCpuSeconds, pageReads);
     }
 
     public Optional<PageReads> findChunkedScan() {

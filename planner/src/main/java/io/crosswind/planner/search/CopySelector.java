@@ -10,6 +10,7 @@ import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.WorkEstimate.Work;
 import io.crosswind.planner.request.PlanningRequest;
 import io.crosswind.planner.schema.Catalog;
@@ -81,6 +82,17 @@ public final class CopySelector implements PlanSpace {
   public synchronized List<WorkModel.Sample> measureWork(
       Plan plan, CostModel costModel, ExecutionProgress progress, RandomGenerator random) {
     return planSpace == null ? List.of() : planSpace.measureWork(plan, costModel, progress, random);
+  }
+
+  @Override
+  public synchronized List<Plan> listRivals(
+      Plan plan, Stage late, boolean keepsShape, CostModel costModel, ExecutionProgress progress) {
+    return requireNonNull(planSpace).listRivals(plan, late, keepsShape, costModel, progress);
+  }
+
+  @Override
+  public synchronized void recordRace(Stage loser, double overrunFactor, Plan winner) {
+    requireNonNull(planSpace).recordRace(loser, overrunFactor, winner);
   }
 
   @Override

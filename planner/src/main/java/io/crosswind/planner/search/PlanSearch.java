@@ -13,11 +13,14 @@ import io.crosswind.planner.physical.Chooser;
 import io.crosswind.planner.physical.LogicalQuery;
 import io.crosswind.planner.physical.PlanBuilder;
 import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.Input;
+import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.plan.WorkEstimate.Work;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +57,11 @@ public final class PlanSearch implements PlanSpace {
   /** Beyond this much work at the sources, learning from a query costs little next to it. */
   private static final double MIN_ALWAYS_MEASURED_SECONDS = 0.1;
 
+  /** The most plans that are built to find one without a certain statement. */
+  private static final int MAX_REPLACEMENT_COUNT = 32;
+
   private final LogicalQuery query;
+  private final StatementForms forms;
 
   /** The options of the plans that were returned, by their stages' logical keys. */
   private final Map<Set<Long>, Map<Long, Integer>> optionsByPlan = new HashMap<>();
@@ -72,6 +80,7 @@ public final class PlanSearch implements PlanSpace {
 
   public PlanSearch(LogicalQuery query) {
     this.query = query;
+    forms = new StatementForms(query.getEstimator().getCorrections());
   }
 
   @Override
@@ -100,6 +109,7 @@ public final class PlanSearch implements PlanSpace {
       search.offer(greedy);
     }
     search.tryAlternatives(greedy);
+    search.avoidRefutedStatement();
     Candidate best = requireNonNull(search.best);
     runningOptions = best.decisions().getTakenOptions();
     sampleCount = best.emitted().countSamples();
@@ -111,11 +121,7 @@ public final class PlanSearch implements PlanSpace {
   public synchronized Plan reestimatePlan(
       Plan plan, CostModel costModel, ExecutionProgress progress) {
     Map<Long, Integer> options = optionsByPlan.get(listLogicalKeys(plan));
-    Map<String, Site.Server> servers =
-        new ServerSelector(query.listSources(), costModel, progress, () -> 0)
-            .chooseInitialServers();
-    plan.listServers()
-        .forEach(site -> servers.put(site.source(), (Site.Server) site.withGeneration(0)));
+    Map<String, Site.Server> servers = mapServers(plan, costModel, progress);
     if (options == null) {
       return plan;
     }
@@ -146,11 +152,38 @@ public final class PlanSearch implements PlanSpace {
                 each -> RemainingWork.getAttainedSeconds(costModel, each.stage(), each.progress()))
             .sum();
     // The n-th sample moves a mean by 1/n.
-    if (sourceSeconds < MIN_ALWAYS_MEASURED_SECONDS && random.nextDouble() * sampleCount > 2) {
+    if (sourceSeconds < MIN_ALWAYS_MEASURED_SECONDS
+        && forms.listSamples().isEmpty()
+        && random.nextDouble() * sampleCount > 2) {
       return List.of();
     }
     var _ = reestimatePlan(plan, costModel, progress);
-    return query.getEstimator().getCorrections().listSamples();
+    return Stream.concat(
+            query.getEstimator().getCorrections().listSamples().stream(),
+            forms.listSamples().stream())
+        .toList();
+  }
+
+  @Override
+  public synchronized List<Plan> listRivals(
+      Plan plan, Stage late, boolean keepsShape, CostModel costModel, ExecutionProgress progress) {
+    List<Plan> rivals = new ArrayList<>(forms.listOtherForms(plan, late, costModel, progress));
+    Map<Long, Integer> options = optionsByPlan.get(listLogicalKeys(plan));
+    if (options != null && !keepsShape) {
+      var search = new Search(costModel, progress);
+      Candidate running = search.build(options, mapServers(plan, costModel, progress));
+      for (Candidate other : search.listReplacements(running, late)) {
+        optionsByPlan.putIfAbsent(
+            listLogicalKeys(other.plan()), other.decisions().getTakenOptions());
+        rivals.add(other.plan());
+      }
+    }
+    return rivals;
+  }
+
+  @Override
+  public synchronized void recordRace(Stage loser, double overrunFactor, Plan winner) {
+    forms.recordRace(loser, overrunFactor, winner);
   }
 
   @Override
@@ -158,6 +191,27 @@ public final class PlanSearch implements PlanSpace {
     query.recordGuardFailure(guardId);
     reviewed = null;
     runningOptions = Map.of();
+  }
+
+  /** Returns the servers of {@code plan}, and one for each source that it does not read. */
+  private Map<String, Site.Server> mapServers(
+      Plan plan, CostModel costModel, ExecutionProgress progress) {
+    Map<String, Site.Server> servers =
+        new ServerSelector(query.listSources(), costModel, progress, () -> 0)
+            .chooseInitialServers();
+    plan.listServers()
+        .forEach(site -> servers.put(site.source(), (Site.Server) site.withGeneration(0)));
+    return servers;
+  }
+
+  /** Returns what decides how a server finds a statement's rows: its reads and its keys. */
+  private static List<Object> classifyAccess(Stage stage) {
+    return List.of(
+        stage.site().getName(),
+        stage.work().expected().pageReads().stream()
+            .map(reads -> List.of(reads.table(), reads.access() == PageReads.Access.INDEX))
+            .collect(Collectors.toSet()),
+        stage.inputs().stream().map(Input::types).toList());
   }
 
   private static Set<Long> listLogicalKeys(Plan plan) {
@@ -184,7 +238,8 @@ public final class PlanSearch implements PlanSpace {
       var decisions = new Decisions(pinnedOptions);
       EmittedPlan emitted =
           new PlanBuilder(query, costModel, servers, observations, decisions).buildPlan();
-      return new Candidate(progress.bindPlan(emitted.getPlan()), emitted, decisions, servers);
+      return new Candidate(
+          progress.bindPlan(forms.applyForms(emitted, progress)), emitted, decisions, servers);
     }
 
     /** Builds the running plan, and corrects the estimates of all plans by what it has shown. */
@@ -249,6 +304,30 @@ public final class PlanSearch implements PlanSpace {
         Candidate candidate = build(options, current.servers());
         current = offer(candidate) ? candidate : current;
       }
+    }
+
+    /** A decision sees only a part of a statement, and so not that it has lost a race. */
+    void avoidRefutedStatement() {
+      Candidate current = requireNonNull(best);
+      forms
+          .findRefutedStage(current.plan())
+          .filter(stage -> !progress.stages().containsKey(stage.id()))
+          .ifPresent(stage -> listReplacements(current, stage).forEach(this::offer));
+    }
+
+    /** Returns the plans that change one decision of {@code start}, and have no such access. */
+    List<Candidate> listReplacements(Candidate start, Stage statement) {
+      List<Object> access = classifyAccess(statement);
+      return start.decisions().listOtherOptions().stream()
+          .limit(
+              Math.min(MAX_REPLACEMENT_COUNT, MAX_TRIED_STAGE_COUNT / start.plan().stages().size()))
+          .map(options -> build(options, start.servers()))
+          .filter(other ->
+              other.plan().stages().stream()
+                  .noneMatch(stage ->
+                      stage.work().logicalKey() == statement.work().logicalKey()
+                          || classifyAccess(stage).equals(access)))
+          .toList();
     }
 
     private double sumRemainingWork(Plan plan) {

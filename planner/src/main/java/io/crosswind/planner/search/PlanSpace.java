@@ -4,6 +4,7 @@ import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Stage;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -32,6 +33,23 @@ public interface PlanSpace {
       Plan plan, CostModel costModel, ExecutionProgress progress, RandomGenerator random) {
     return List.of();
   }
+
+  /**
+   * Returns bound plans that get the rows of {@code late}, a statement of {@code plan}, another
+   * way.
+   *
+   * @param keepsShape whether only the form of that statement may change
+   */
+  default List<Plan> listRivals(
+      Plan plan, Stage late, boolean keepsShape, CostModel costModel, ExecutionProgress progress) {
+    return List.of();
+  }
+
+  /**
+   * Makes {@link #measureWork} report that {@code loser} took at least {@code overrunFactor} times
+   * its estimate, and that {@code winner} overtook it.
+   */
+  default void recordRace(Stage loser, double overrunFactor, Plan winner) {}
 
   /**
    * Makes later plans assume less than the {@link Operation.Guard} with this ID, which has failed.

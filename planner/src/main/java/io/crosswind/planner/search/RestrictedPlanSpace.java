@@ -20,7 +20,23 @@ public record RestrictedPlanSpace(PlanSpace delegate, Predicate<String> isNodeEx
 
   @Override
   public Plan choosePlan(CostModel costModel, ExecutionProgress progress, RandomGenerator random) {
-    Plan plan = delegate.choosePlan(costModel, progress, random);
+    return restrictPlan(delegate.choosePlan(costModel, progress, random), costModel, progress);
+  }
+
+  @Override
+  public List<Plan> listRivals(
+      Plan plan, Stage late, boolean keepsShape, CostModel costModel, ExecutionProgress progress) {
+    return delegate.listRivals(plan, late, keepsShape, costModel, progress).stream()
+        .map(rival -> restrictPlan(rival, costModel, progress))
+        .toList();
+  }
+
+  @Override
+  public void recordRace(Stage loser, double overrunFactor, Plan winner) {
+    delegate.recordRace(loser, overrunFactor, winner);
+  }
+
+  private Plan restrictPlan(Plan plan, CostModel costModel, ExecutionProgress progress) {
     String coordinator = costModel.getCoordinatorNode();
     List<Site> excluded =
         plan.stages().stream()

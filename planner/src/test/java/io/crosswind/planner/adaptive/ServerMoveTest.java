@@ -95,24 +95,24 @@ class ServerMoveTest {
   void hedgeWinsByFinishingAndLosesByBeingLateToo() {
     Hedge hedge = findHedge(first, createRunning(2, 0)).orElseThrow();
     assertThat(judgeRace(hedge, createRunning(3, 0), createRunning(1, 0)))
-        .isEqualTo(Hedge.Outcome.UNDECIDED);
+        .isEqualTo(Race.Outcome.UNDECIDED);
     assertThat(
             judgeRace(
                 hedge,
                 createRunning(3, 0),
                 new StageProgress(StageProgress.State.FINISHED, 100, 1_000, 0, 0, 1, 0)))
-        .isEqualTo(Hedge.Outcome.WON);
+        .isEqualTo(Race.Outcome.WON);
     var producing = new StageProgress(StageProgress.State.RUNNING, 10, 100, 0, 0, 4, 0);
-    assertThat(judgeRace(hedge, producing, createRunning(2, 0))).isEqualTo(Hedge.Outcome.LOST);
+    assertThat(judgeRace(hedge, producing, createRunning(2, 0))).isEqualTo(Race.Outcome.LOST);
   }
 
   @Test
   void lateHedgeOfStalledStatementLosesOnlyAfterTenSeconds() {
     Hedge hedge = findHedge(first, createRunning(2, 0)).orElseThrow();
     assertThat(judgeRace(hedge, createRunning(4, 0), createRunning(2, 0)))
-        .isEqualTo(Hedge.Outcome.UNDECIDED);
+        .isEqualTo(Race.Outcome.UNDECIDED);
     assertThat(judgeRace(hedge, createRunning(13, 0), createRunning(11, 0)))
-        .isEqualTo(Hedge.Outcome.LOST);
+        .isEqualTo(Race.Outcome.LOST);
   }
 
   @Test
@@ -154,7 +154,7 @@ class ServerMoveTest {
             .getFirst();
 
     assertThat(judgeRace(new Hedge(plan, move, "late"), createRunning(38, 0), createRunning(0, 0)))
-        .isEqualTo(Hedge.Outcome.UNDECIDED);
+        .isEqualTo(Race.Outcome.UNDECIDED);
     assertThat(
             Comparison.comparePlans(
                     plan,
@@ -176,10 +176,10 @@ class ServerMoveTest {
   void hedgeLosesOnceTheOriginalIsClearlyAhead() {
     Hedge hedge = findHedge(first, createRunning(2, 0)).orElseThrow();
     assertThat(judgeRace(hedge, createRunning(0.8, 0), createRunning(0.1, 0)))
-        .isEqualTo(Hedge.Outcome.LOST);
+        .isEqualTo(Race.Outcome.LOST);
   }
 
-  private Hedge.Outcome judgeRace(Hedge hedge, StageProgress original, StageProgress copy) {
+  private Race.Outcome judgeRace(Hedge hedge, StageProgress original, StageProgress copy) {
     return hedge.judgeRace(
         createProgress(Map.of(first, original, hedge.move().plan().stages().getFirst(), copy)),
         createCostModel());

@@ -2,7 +2,10 @@ package io.crosswind.server.planning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosswind.planner.adaptive.FormRace;
+import io.crosswind.planner.adaptive.FormRacer;
 import io.crosswind.planner.adaptive.PlanSwitch;
+import io.crosswind.planner.adaptive.Race;
 import io.crosswind.planner.adaptive.Replanner;
 import io.crosswind.planner.adaptive.SwitchKind;
 import io.crosswind.planner.cost.CostModel;
@@ -20,6 +23,7 @@ import io.crosswind.planner.search.PlanSpace;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.local.process.LocalOptions;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -153,6 +157,98 @@ class PlanSwitchTest {
     startQuery(otherSql, costModel);
     assertThat(priorRowCount).isLessThan(2_500);
     assertThat(plan.stages().getFirst().work().expected().rowCount()).isBetween(20_000.0, 50_000.0);
+  }
+
+  @Test
+  void racesNoStatementWhoseLoadExplainsItsTime() {
+    startLookup(PlanFixtures.createCostModel(1));
+    report("replica", createProgress(State.RUNNING, 0, 3, 0.003));
+    assertThat(listRaces(PlanFixtures.createCostModel(1000), false)).isEmpty();
+  }
+
+  @Test
+  void racesEachRivalOnceAndOnlyThoseThatTheOverrunRepays() {
+    CostModel costModel = PlanFixtures.createCostModel(1);
+    startLookup(costModel);
+    report("replica", createProgress(State.RUNNING, 0, 0.4, 0.4));
+    assertThat(listRaces(costModel, false)).isEmpty();
+
+    report("replica", createProgress(State.RUNNING, 0, 30, 30));
+    assertThat(listRaces(costModel, false))
+        .extracting(race -> race.reason().replaceFirst(".*also run ", ""))
+        .startsWith("without sequential scans")
+        .containsOnlyOnce("without sequential scans", "with scans and hash joins")
+        .contains("with other keys or joins");
+    assertThat(listRaces(costModel, true)).hasSize(2);
+  }
+
+  @Test
+  void rivalWinsByFinishingAndLosesByOverrunningToo() {
+    CostModel costModel = PlanFixtures.createCostModel(1);
+    startLookup(costModel);
+    report("replica", createProgress(State.RUNNING, 0, 4, 4));
+    FormRace race = listRaces(costModel, false).getFirst();
+    assertThat(judgeRace(race, createProgress(State.RUNNING, 0, 1, 1)))
+        .isEqualTo(Race.Outcome.UNDECIDED);
+    assertThat(judgeRace(race, createProgress(State.RUNNING, 0, 3, 3)))
+        .isEqualTo(Race.Outcome.LOST);
+    assertThat(judgeRace(race, createProgress(State.FINISHED, 5, 1, 1)))
+        .isEqualTo(Race.Outcome.WON);
+    report("replica", createProgress(State.FINISHED, 5, 5, 5));
+    assertThat(judgeRace(race, createProgress(State.RUNNING, 0, 1, 1)))
+        .isEqualTo(Race.Outcome.LOST);
+  }
+
+  @Test
+  void laterQueriesAvoidAStatementThatHasLostToAnotherPlan() {
+    var workModel = new WorkModel();
+    CostModel costModel = PlanFixtures.createCostModel(1, workModel);
+    startLookup(costModel);
+    report("replica", createProgress(State.RUNNING, 0, 30, 30));
+    FormRace race =
+        listRaces(costModel, false).stream()
+            .filter(each -> each.reason().endsWith("with other keys or joins"))
+            .findFirst()
+            .orElseThrow();
+    planSpace.recordRace(race.overrun().stage(), race.overrun().factor(), race.rival());
+    stages.clear();
+    planSpace
+        .measureWork(race.rival(), costModel, getProgress(), new SplittableRandom(1))
+        .forEach(workModel::recordSample);
+
+    startQuery(LOOKUP_SQL.replace("7", "8"), costModel);
+    assertThat(plan.stages())
+        .noneMatch(stage -> stage.operation().equals(race.overrun().stage().operation()));
+  }
+
+  /** Starts a query whose keys have arrived at the replica. */
+  private void startLookup(CostModel costModel) {
+    startQuery(LOOKUP_SQL, costModel);
+    report("crm", createProgress(State.FINISHED, 20, 0.01, 0.01));
+  }
+
+  /** Returns the races that start if each one loses at once. */
+  private List<FormRace> listRaces(CostModel costModel, boolean keepsShape) {
+    var racer = new FormRacer(planSpace);
+    List<FormRace> races = new ArrayList<>();
+    for (int seconds = 1; seconds < 1000; seconds *= 2) {
+      racer.reviewStatements(plan, keepsShape, getProgress(), costModel, seconds, races::add);
+    }
+    return races;
+  }
+
+  private Race.Outcome judgeRace(FormRace race, StageProgress rivalProgress) {
+    Map<Long, DispatchedStage> all = new HashMap<>(stages);
+    for (Stage stage : race.rival().stages()) {
+      all.putIfAbsent(
+          stage.id(),
+          new DispatchedStage(
+              stage,
+              stage.site() instanceof Site.Server ? rivalProgress : StageProgress.DISPATCHED,
+              List.of()));
+    }
+    return race.judgeRace(
+        new ExecutionProgress(all, Map.of(), Set.of(), Set.of()), PlanFixtures.createCostModel(1));
   }
 
   private void startQuery(String sql, CostModel costModel) {

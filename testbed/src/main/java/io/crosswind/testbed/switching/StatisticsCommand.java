@@ -47,6 +47,14 @@ public final class StatisticsCommand implements Callable<Integer> {
   private static final double TARGET_RATIO = 1.5;
   private static final double TARGET_MARGIN_SECONDS = 0.5;
 
+  /**
+   * The limits of a plan that must be corrected while it runs: for 95% of the queries, and for all.
+   */
+  private static final double USUAL_RATIO = 2;
+
+  private static final double USUAL_MARGIN_SECONDS = 1;
+  private static final double MAX_RATIO = 10;
+
   /** Covers the delay of a backend's cumulative counters, and one poll of the source. */
   private static final Duration SETTLE_TIME = Duration.ofSeconds(10);
 
@@ -86,6 +94,11 @@ public final class StatisticsCommand implements Callable<Integer> {
     boolean meetsTarget() {
       return wrongSeconds <= TARGET_RATIO * freshSeconds + TARGET_MARGIN_SECONDS;
     }
+
+    boolean isWithinRatio(double ratio) {
+      return wrongSeconds
+          <= Math.max(USUAL_RATIO * freshSeconds + USUAL_MARGIN_SECONDS, ratio * freshSeconds);
+    }
   }
 
   @Override
@@ -104,7 +117,9 @@ public final class StatisticsCommand implements Callable<Integer> {
       for (StatisticsError error : EnumSet.copyOf(errors)) {
         updateReference(deployment.fleet(), tables, error, queries);
         startWithError(deployment, tables, error);
+        var metrics = AdaptationMetrics.readMetrics(deployment.fleet());
         Map<Query, Double> wrongSeconds = timeQueries(deployment.fleet(), queries);
+        AdaptationMetrics.readMetrics(deployment.fleet()).printIncrease(metrics);
         if (freshSeconds.isEmpty() || error.changesPages()) {
           deployment.fleet().stopCluster();
           analyzeTables(deployment.fleet(), tables);
@@ -176,7 +191,7 @@ public final class StatisticsCommand implements Callable<Integer> {
   }
 
   private static void analyzeTables(Fleet fleet, List<Table> tables) {
-    executeAtSources(fleet, tables, table -> "ANALYZE " + table.getName());
+    executeAtSources(fleet, tables, StatisticsError::formatRepairSql);
   }
 
   private static void executeAtSources(
@@ -235,6 +250,15 @@ public final class StatisticsCommand implements Callable<Integer> {
             computePercentile(50, members, each -> each.wrongSeconds() / each.freshSeconds()),
             members.stream().mapToDouble(Comparison::wrongSeconds).sum(),
             members.stream().mapToDouble(Comparison::freshSeconds).sum()));
+    System.out.printf(
+        "%-12s %d of %d within %.0fx plus %.0f s; %d beyond that and over %.0fx%n",
+        error,
+        comparisons.stream().filter(each -> each.isWithinRatio(USUAL_RATIO)).count(),
+        comparisons.size(),
+        USUAL_RATIO,
+        USUAL_MARGIN_SECONDS,
+        comparisons.stream().filter(each -> !each.isWithinRatio(MAX_RATIO)).count(),
+        MAX_RATIO);
     for (Comparison comparison : comparisons) {
       if (!comparison.meetsTarget()) {
         String name = comparison.query().templateName();

@@ -87,7 +87,7 @@ final class Execution {
             dispatcher,
             reservation,
             query.allowsSwitches(services.config().get().planner()));
-    hedgeRace = new HedgeRace(graph, runningPlan, services);
+    hedgeRace = new HedgeRace(query.planSpace(), graph, runningPlan, services);
     routeChanges = new RouteChanges(runningPlan, services.telemetry());
     lateBinder = new LateBinder(graph, services.telemetry());
     reviewer = new PlanReviewer(query, graph, runningPlan, hedgeRace, services);

@@ -1,13 +1,15 @@
 package io.crosswind.server.execution.coordinator;
 
-import io.crosswind.planner.adaptive.Hedge;
+import io.crosswind.planner.adaptive.FormRace;
 import io.crosswind.planner.adaptive.PlanSwitch;
+import io.crosswind.planner.adaptive.Race;
 import io.crosswind.planner.adaptive.SwitchKind;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.search.PlanSpace;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -15,18 +17,24 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a {@link Hedge} beside the current plan until one of the two has won. Each plan reads one
+ * Runs a {@link Race} beside the current plan until one of the two has won. Each plan reads one
  * snapshot of the source, and the result comes from one plan. Not thread-safe.
  */
 final class HedgeRace {
+  private final PlanSpace planSpace;
   private final StageGraph graph;
   private final RunningPlan runningPlan;
   private final CoordinatorServices services;
-  private @Nullable Hedge hedge;
+  private @Nullable Race hedge;
   private List<StageEntry> addedEntries = List.of();
   private double startMillis;
 
-  HedgeRace(StageGraph graph, RunningPlan runningPlan, CoordinatorServices services) {
+  HedgeRace(
+      PlanSpace planSpace,
+      StageGraph graph,
+      RunningPlan runningPlan,
+      CoordinatorServices services) {
+    this.planSpace = planSpace;
     this.graph = graph;
     this.runningPlan = runningPlan;
     this.services = services;
@@ -37,42 +45,44 @@ final class HedgeRace {
   }
 
   /** Starts a hedge unless the result or the budget forbids it, and returns whether it did. */
-  boolean tryStart(Hedge found) {
-    if (!runningPlan.allowsMove(found.move().plan())
-        || !services
-            .hedgeBudget()
-            .tryChargeWork(found.sumIdleSeconds(), runningPlan.getElapsedMillis() / 1e3)) {
+  boolean tryStart(Race found) {
+    if (!runningPlan.allowsMove(found.rival())
+        || !services.hedgeBudget().tryChargeRace(found, runningPlan.getElapsedMillis() / 1e3)) {
       return false;
     }
     hedge = found;
 
     startMillis = runningPlan.getElapsedMillis();
-    addedEntries = graph.addHedge(found.move().plan(), found.move().prediction());
+    addedEntries = graph.addHedge(found.rival(), found.prediction());
     runningPlan.dispatchStages();
     return true;
   }
 
   /** Returns the switch to the hedge if it has won, and cancels it if it has lost. */
   Optional<PlanSwitch> findWinner() {
-    Hedge current = Objects.requireNonNull(hedge);
-    Plan plan = current.move().plan();
+    Race current = Objects.requireNonNull(hedge);
+    Plan plan = current.rival();
     CostModel costModel = services.telemetry().getCostModel();
     ExecutionProgress progress = graph.getProgress(System.nanoTime());
-    Hedge.Outcome outcome =
-        graph.isSiteAwaited(current.move().origin())
+    Race.Outcome outcome =
+        graph.isSiteAwaited(current.origin())
                 && runningPlan.allowsMove(plan)
                 && addedEntries.stream().allMatch(graph::isLive)
             ? current.judgeRace(progress, costModel)
-            : Hedge.Outcome.LOST;
-    if (outcome == Hedge.Outcome.LOST) {
+            : Race.Outcome.LOST;
+    if (outcome == Race.Outcome.LOST) {
       cancel();
       runningPlan.dispatchStages();
     }
-    if (outcome != Hedge.Outcome.WON) {
+    if (outcome != Race.Outcome.WON) {
       return Optional.empty();
     }
     hedge = null;
-    services.hedgeBudget().refundWork(current.sumIdleSeconds());
+    services.hedgeBudget().refundRace(current, 0);
+    if (current instanceof FormRace race) {
+      planSpace.recordRace(
+          race.overrun().stage(), race.measureOverrunFactor(progress, costModel), plan);
+    }
     Prediction prediction = costModel.predictPlan(plan, progress);
     double remainingSeconds = costModel.predictPlan(current.running(), progress).seconds();
     return Optional.of(
@@ -86,7 +96,7 @@ final class HedgeRace {
 
   /** Ends a running race as lost. The next dispatch cancels the hedge's stages. */
   void cancel() {
-    Hedge current = hedge;
+    Race current = hedge;
     if (current == null) {
       return;
     }
@@ -97,7 +107,7 @@ final class HedgeRace {
             .filter(entry -> entry.stage.site() instanceof Site.Server)
             .mapToDouble(entry -> entry.getProgress(System.nanoTime()).attainedSeconds())
             .sum();
-    services.hedgeBudget().refundWork(current.sumIdleSeconds() - wastedSeconds);
+    services.hedgeBudget().refundRace(current, wastedSeconds);
     runningPlan.recordSwitch(
         SwitchKind.HEDGE,
         describeOutcome(current, "lost"),
@@ -106,7 +116,7 @@ final class HedgeRace {
         0);
   }
 
-  private String describeOutcome(Hedge ended, String outcome) {
+  private String describeOutcome(Race ended, String outcome) {
     return String.format(
         Locale.ROOT, "%s from %.0f ms, which %s", ended.reason(), startMillis, outcome);
   }

@@ -1,5 +1,6 @@
 package io.crosswind.server.execution.coordinator;
 
+import io.crosswind.planner.adaptive.FormRacer;
 import io.crosswind.planner.adaptive.PlanSwitch;
 import io.crosswind.planner.adaptive.Replanner;
 import io.crosswind.planner.cost.CostModel;
@@ -41,6 +42,7 @@ final class PlanReviewer {
   private final HedgeRace hedgeRace;
   private final CoordinatorServices services;
   private final Replanner replanner;
+  private final FormRacer formRacer;
   private final long startNanos = System.nanoTime();
   private double nextQueuedReviewSeconds;
 
@@ -57,6 +59,7 @@ final class PlanReviewer {
     this.services = services;
     replanner =
         new Replanner(query.planSpace(), query.random(), query.request().options().forceSwitches());
+    formRacer = new FormRacer(query.planSpace());
   }
 
   void expectRemainder(Prediction prediction) {
@@ -166,10 +169,22 @@ final class PlanReviewer {
 
   private Optional<PlanSwitch> searchPlans(ExecutionProgress progress, CostModel costModel) {
     try {
-      return replanner
-          .reviewPlan(
-              runningPlan.getPlan(), progress, costModel, getElapsedSeconds(), hedgeRace::tryStart)
-          .filter(found -> !runningPlan.hasFixedShape() || runningPlan.allowsMove(found.plan()));
+      Plan plan = runningPlan.getPlan();
+      Optional<PlanSwitch> planSwitch =
+          replanner
+              .reviewPlan(plan, progress, costModel, getElapsedSeconds(), hedgeRace::tryStart)
+              .filter(
+                  found -> !runningPlan.hasFixedShape() || runningPlan.allowsMove(found.plan()));
+      if (planSwitch.isEmpty() && !hedgeRace.isRunning()) {
+        formRacer.reviewStatements(
+            plan,
+            runningPlan.hasFixedShape(),
+            progress,
+            costModel,
+            getElapsedSeconds(),
+            hedgeRace::tryStart);
+      }
+      return planSwitch;
     } catch (QueryException noPlan) {
       // No new plan exists while a source is unreachable, but the running one may not need it
       // again.

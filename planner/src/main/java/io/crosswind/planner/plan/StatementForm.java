@@ -1,0 +1,144 @@
+package io.crosswind.planner.plan;
+
+import io.crosswind.planner.plan.WorkEstimate.Work;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.DoubleBinaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * The ways in which a server can run one statement. All yield the same rows: they differ only in
+ * the division into chunks, and in the settings that steer the server's planner. Each form but
+ * {@link #PLANNED} is undivided, and ends with a comment that gives its stage another ID.
+ */
+public enum StatementForm {
+  PLANNED("as planned"),
+
+  /** Pays if each chunk repeats a read or a hash table. */
+  UNDIVIDED("undivided"),
+
+  /** Pays if the server scans a table that the plan expects it to search. */
+  INDEXED("without sequential scans"),
+
+  /** Pays if the server would choose better than the plan's hints. */
+  UNHINTED("without plan hints"),
+
+  /** Pays if an index search or a nested loop visits far more rows than expected. */
+  SCANNED("with scans and hash joins");
+
+  /** The rows on a page, for a scan whose table's size is known only in pages. */
+  private static final double TYPICAL_PAGE_ROW_COUNT = 70;
+
+  private final String description;
+  private final String comment = " /* form=" + name().toLowerCase(Locale.ROOT) + " */";
+
+  StatementForm(String description) {
+    this.description = description;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+
+  /** Returns the form of a stage at a server. */
+  public static StatementForm classifyStage(Stage stage) {
+    String sql = getStatement(stage).sql();
+    return Stream.of(values())
+        .filter(each -> sql.endsWith(each.comment))
+        .findFirst()
+        .orElse(PLANNED);
+  }
+
+  /** Returns the text that all forms of a stage at a server have in common. */
+  public static String getPlannedSql(Stage stage) {
+    String sql = getStatement(stage).sql();
+    StatementForm form = classifyStage(stage);
+    return form == PLANNED ? sql : sql.substring(0, sql.length() - form.comment.length());
+  }
+
+  /** Returns whether the server may run {@code planned} differently in this form. */
+  public boolean appliesTo(Stage planned) {
+    List<PageReads> pageReads = planned.work().expected().pageReads();
+    boolean hasSearch =
+        pageReads.stream().anyMatch(each -> each.access() == PageReads.Access.INDEX);
+    boolean hasHints =
+        pageReads.stream().anyMatch(each -> each.indexUse() != PageReads.IndexUse.UNSPECIFIED);
+    return switch (this) {
+      case PLANNED -> true;
+      case UNDIVIDED ->
+          getStatement(planned).chunking() != null
+              && (pageReads.size() > 1 || !planned.inputs().isEmpty());
+      case INDEXED -> hasSearch && !hasHints;
+      case UNHINTED -> hasHints && (hasSearch || pageReads.size() > 1);
+      case SCANNED -> hasSearch || pageReads.size() > 1;
+    };
+  }
+
+  /**
+   * Returns {@code planned} in this form, for {@link Plan#mapStages}.
+   *
+   * @param scanSeconds gives the CPU time of a scan from its rows and pages
+   */
+  public Stage applyTo(Stage planned, DoubleBinaryOperator scanSeconds) {
+    if (this == PLANNED) {
+      return planned;
+    }
+    Operation.SourceSql statement = getStatement(planned);
+    Operation.Chunking chunking = statement.chunking();
+    Work work = planned.work().expected();
+    double cpuSeconds = work.cpuSeconds();
+    for (PageReads reads : work.pageReads()) {
+      if (this == SCANNED && reads.access() == PageReads.Access.INDEX) {
+        double pageCount = (double) reads.tablePageCount();
+        cpuSeconds += scanSeconds.applyAsDouble(TYPICAL_PAGE_ROW_COUNT * pageCount, pageCount);
+      }
+    }
+    return planned
+        .withOperation(
+            new Operation.SourceSql(
+                statement.sql() + comment,
+                statement.tables(),
+                this == SCANNED ? -1 : statement.splittableInput(),
+                chunking == null
+                    ? null
+                    : new Operation.Chunking(
+                        chunking.table(),
+                        chunking.pageCount(),
+                        1,
+                        List.of(),
+                        chunking.partitionSql()),
+                null))
+        .withWork(
+            new WorkEstimate(
+                planned.work().logicalKey(),
+                new Work(
+                    work.rowCount(),
+                    work.byteCount(),
+                    cpuSeconds,
+                    work.pageReads().stream().map(this::convertReads).toList()),
+                planned.work().logDeviation()));
+  }
+
+  private PageReads convertReads(PageReads reads) {
+    PageReads.Access access =
+        reads.access() == PageReads.Access.INDEX ? reads.access() : PageReads.Access.SCAN;
+    return switch (this) {
+      case PLANNED, UNDIVIDED -> reads.withAccess(access, reads.indexUse());
+      // This hint forbids only sequential scans, so the server still chooses the kind of search.
+      case INDEXED -> reads.withAccess(access, PageReads.IndexUse.FIRST_ROWS);
+      case UNHINTED -> reads.withAccess(access, PageReads.IndexUse.UNSPECIFIED);
+      case SCANNED ->
+          new PageReads(
+              reads.table(),
+              reads.tablePageCount(),
+              PageReads.Access.SCAN,
+              (double) reads.tablePageCount(),
+              0,
+              PageReads.IndexUse.REJECTED);
+    };
+  }
+
+  private static Operation.SourceSql getStatement(Stage stage) {
+    return (Operation.SourceSql) stage.operation();
+  }
+}

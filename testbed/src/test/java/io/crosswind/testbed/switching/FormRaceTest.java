@@ -1,0 +1,80 @@
+package io.crosswind.testbed.switching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crosswind.testbed.client.HttpQueryClient;
+import io.crosswind.testbed.client.QueryOutcome;
+import io.crosswind.testbed.fleet.ClusterSpec;
+import io.crosswind.testbed.fleet.Fleet;
+import io.crosswind.testbed.fleet.FleetSpec;
+import io.crosswind.testbed.fleet.Layout;
+import io.crosswind.testbed.fleet.PostgresServer;
+import io.crosswind.testbed.fleet.SourceSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A source scans a table that the plan expects it to search. The scan takes hours, because the
+ * pattern backtracks on a row that no search visits.
+ */
+class FormRaceTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @Test
+  void searchOvertakesTheScanAndLaterQueriesStartWithIt() throws Exception {
+    try (Fleet fleet =
+        Fleet.start(
+            FleetSpec.builder(List.of(new SourceSpec("shop", "us-east")))
+                .setLogDirectory(Path.of("target", "form-race"))
+                .build())) {
+      PostgresServer server = fleet.getServer("shop");
+      server.executeSql(
+          """
+          CREATE TABLE items AS SELECT id, md5(id::text) AS token FROM generate_series(1, 200000) id;
+          ALTER TABLE items ADD PRIMARY KEY (id);
+          ANALYZE items;
+          UPDATE items SET token = repeat('a', 2001) || 'b' WHERE id = 150000;
+          ALTER TABLESPACE pg_default SET (random_page_cost = 1000000)\
+          """);
+      fleet.startCluster(new ClusterSpec(Layout.SINGLE_NODE, List.of()));
+      try (var client = new HttpQueryClient(fleet.getNodes().getFirst().getHttpUri(), TIMEOUT)) {
+        assertThat(runQuery(client, 1, "201").path("switches").findValuesAsText("reason"))
+            .anyMatch(reason -> reason.matches(".*without sequential scans.*which won"));
+        await()
+            .atMost(TIMEOUT)
+            .until(() ->
+                server.queryLong(
+                        "SELECT count(*) FROM pg_stat_activity WHERE usename = 'reader' AND state = 'active' AND query LIKE '%(a*)%'")
+                    == 0);
+
+        // The work model learns after the answer has left.
+        await()
+            .atMost(TIMEOUT)
+            .untilAsserted(() ->
+                assertThat(runQuery(client, 2, "202").path("stages").findValuesAsText("sql"))
+                    .filteredOn(sql -> sql.contains("items"))
+                    .singleElement()
+                    .asString()
+                    .endsWith("/* form=indexed */"));
+      }
+    }
+  }
+
+  private static JsonNode runQuery(HttpQueryClient client, int firstId, String expectedSum)
+      throws IOException, InterruptedException {
+    String queryId =
+        client.submitQuery(
+            "SELECT sum(id) FROM shop.items WHERE token !~ '^(a*)(a*)(a*)(a*)\\1\\2\\3\\4b$' AND id IN (%d, 20, 30, 40, 50, 60)"
+                .formatted(firstId));
+    assertThat(client.collectOutcome(queryId, TIMEOUT))
+        .isInstanceOfSatisfying(
+            QueryOutcome.Succeeded.class,
+            outcome -> assertThat(outcome.answer().rows()).containsExactly(List.of(expectedSum)));
+    return client.readReport(queryId);
+  }
+}
