@@ -67,7 +67,6 @@ public final class LinkEstimator {
     // The probes of an unpaced path cannot refute a low rate, so it must return to the guess.
     if (isPaced) {
       secondsPerByte.markBaselineGuessed();
-      secondsPerByte.retainMeasuredValue();
     }
   }
 
@@ -98,7 +97,7 @@ public final class LinkEstimator {
   }
 
   public LinkState getState(double nowSeconds) {
-    double bytesPerSecond = Math.min(getRate(nowSeconds), stalledBytesPerSecond);
+    double bytesPerSecond = Math.min(getRetainedRate(nowSeconds), stalledBytesPerSecond);
     double defaultInitialRate = isPaced ? bytesPerSecond : computeColdBytesPerSecond();
     return new LinkState(
         isUp,
@@ -221,7 +220,22 @@ public final class LinkEstimator {
 
   /** Returns whether the bandwidth is well below that of the undisturbed path. */
   boolean isDegraded(double nowSeconds) {
-    return secondsPerByte.getValue(nowSeconds) > 2 * secondsPerByte.getBaseline();
+    return getRetainedRate(nowSeconds) < computeDegradedRate();
+  }
+
+  /**
+   * Without informative samples the filter returns to its baseline, which makes probes due. Plans
+   * still see a degraded link's measured rate, until a sample refutes it.
+   */
+  private double getRetainedRate(double nowSeconds) {
+    double measuredRate = 1 / secondsPerByte.getMeasuredValue();
+    return isPaced && measuredRate < computeDegradedRate()
+        ? Math.min(measuredRate, getRate(nowSeconds))
+        : getRate(nowSeconds);
+  }
+
+  private double computeDegradedRate() {
+    return 1 / (2 * secondsPerByte.getBaseline());
   }
 
   StateFilter getSecondsPerByte() {

@@ -8,9 +8,8 @@ import java.util.function.DoubleUnaryOperator;
  *
  * <p>The value drifts slowly, and steps at the end of each episode. Most steps return to the
  * baseline, which is the value of the undisturbed resource; most others go above it. So without
- * samples the uncertainty grows and a pessimistic estimate returns to the baseline, unless {@link
- * #retainMeasuredValue} was called. A sample may be an outlier, so a step takes as many samples as
- * its prior probability requires.
+ * samples the uncertainty grows and a pessimistic estimate returns to the baseline. A sample may be
+ * an outlier, so a step takes as many samples as its prior probability requires.
  */
 final class StateFilter {
   /** A move of the median by this ratio is a change point. */
@@ -44,8 +43,8 @@ final class StateFilter {
   /** The likelihood of a sample at the baseline, from which it confirms a guessed one. */
   private static final double CONFIRMING_LIKELIHOOD = 0.5;
 
-  /** The share of a retained value in the steps. Above a half, it remains the median. */
-  private static final double RETAINED_SHARE = 0.6;
+  /** A sample refutes a value that explains it this much worse than the median does. */
+  private static final double REFUTING_LIKELIHOOD_RATIO = 0.05;
 
   private final double minLogValue;
   private final double meanEpisodeSeconds;
@@ -60,15 +59,11 @@ final class StateFilter {
   private double logStepTarget;
 
   private boolean isBaselineGuessed;
-  private boolean retainsMeasuredValue;
-
-  /** The bin of the last well-measured value if that is far above the baseline; otherwise -1. */
-  private int retainedBin = -1;
-
   private double stepLogBaseline = Double.NaN;
   private double median;
   private double logDeviation;
   private double settledValue;
+  private double measuredValue;
   private double updateSeconds = Double.NaN;
   private double sampleSeconds = Double.NEGATIVE_INFINITY;
   private long changeCount;
@@ -99,14 +94,6 @@ final class StateFilter {
    */
   void markBaselineGuessed() {
     isBaselineGuessed = true;
-  }
-
-  /**
-   * Keeps the estimate at a measured value above the baseline until samples refute it. Only its
-   * uncertainty grows with time, which makes a probe due.
-   */
-  void retainMeasuredValue() {
-    retainsMeasuredValue = true;
   }
 
   /**
@@ -160,15 +147,12 @@ final class StateFilter {
     if (!isBaselineGuessed) {
       logStepTarget = logBaseline;
     }
-    if (retainsMeasuredValue && logDeviation < Math.log(STEP_RATIO)) {
-      retainedBin =
-          Math.log(median / STEP_RATIO) > logStepTarget
-              ? (int)
-                  Math.clamp(
-                      Math.round((Math.log(median) - minLogValue) / BIN_WIDTH),
-                      0,
-                      binValues.length - 1L)
-              : -1;
+    if (logDeviation < Math.log(STEP_RATIO)) {
+      measuredValue = median;
+    } else if (measuredValue > median
+        && likelihood.applyAsDouble(measuredValue)
+            < REFUTING_LIKELIHOOD_RATIO * likelihood.applyAsDouble(median)) {
+      measuredValue = median;
     }
     sampleSeconds = nowSeconds;
   }
@@ -184,6 +168,11 @@ final class StateFilter {
   double getValue(double nowSeconds) {
     ageDistribution(nowSeconds);
     return median;
+  }
+
+  /** Returns the median as of the last sample that settled or refuted a value; 0 before any. */
+  double getMeasuredValue() {
+    return measuredValue;
   }
 
   double getLogDeviation(double nowSeconds) {
@@ -260,11 +249,8 @@ final class StateFilter {
     if (!(Math.abs(logStepTarget - stepLogBaseline) < BIN_WIDTH / 4)) {
       computeStepProbabilities();
     }
-    double retainedShare = retainedBin < 0 ? 0 : RETAINED_SHARE;
     for (int bin = 0; bin < probabilities.length; bin++) {
-      double stepProbability =
-          (1 - retainedShare) * stepProbabilities[bin] + (bin == retainedBin ? retainedShare : 0);
-      probabilities[bin] += probability * (stepProbability - probabilities[bin]);
+      probabilities[bin] += probability * (stepProbabilities[bin] - probabilities[bin]);
     }
   }
 
