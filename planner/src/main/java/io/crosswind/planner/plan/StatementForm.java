@@ -107,7 +107,8 @@ public enum StatementForm {
                         1,
                         List.of(),
                         chunking.partitionSql()),
-                null))
+                null,
+                statement.isRepeatable()))
         .withWork(
             new WorkEstimate(
                 planned.work().logicalKey(),
