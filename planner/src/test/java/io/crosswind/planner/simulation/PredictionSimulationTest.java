@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosswind.planner.simulation.SimulatedQuery.Outcome;
 import io.crosswind.planner.simulation.SimulatedWorkload.Adaptivity;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -32,11 +33,37 @@ class PredictionSimulationTest {
         .isLessThan(computePercentile(fixed, 95, Outcome::computeErrorRatio));
   }
 
+  /** A random trace has about one such event in 500 queries, and may have none. */
+  @Test
+  void switchesWheneverTheServerOfALongStatementSlowsDown() {
+    for (int seed = 1; seed <= 5; seed++) {
+      var cluster = new SimulatedCluster(seed, SimulatedCluster.Policy.DEFAULT);
+      cluster.addServer("orders", "orders", "eu", 1);
+      cluster.addServer("orders", "orders_r1", "sa", 1);
+      cluster.runFor(SimulatedCluster.STARTUP_SECONDS);
+      List<Outcome> outcomes = new ArrayList<>();
+      var query =
+          new SimulatedQuery(
+              cluster,
+              "us-east",
+              new SyntheticTemplate(1, List.of("orders"), 10, 2000).createPlanSpace(1, 0),
+              stage -> stage.work().expected(),
+              outcomes::add);
+      query.startReviews();
+      cluster.runFor(1);
+      cluster.getSite(query.getPlan().listServers().getFirst()).setSlowdown(4);
+      cluster.getEvents().runUntil(() -> !outcomes.isEmpty());
+      assertThat(outcomes.getFirst().switchCount()).as("switches with seed %d", seed).isEqualTo(1);
+      assertThat(outcomes.getFirst().actualSeconds())
+          .as("seconds with seed %d", seed)
+          .isLessThan(15);
+    }
+  }
+
   @Test
   void beatsStaticCostsWhileConditionsShift() {
     List<Outcome> live = simulate(Adaptivity.REPLANNING, true, TEST_SECONDS);
     List<Outcome> fixed = simulate(Adaptivity.STATIC, true, TEST_SECONDS);
-    assertThat(live).anyMatch(outcome -> outcome.switchCount() > 0);
     assertThat(computePercentile(live, 95, Outcome::actualSeconds))
         .isLessThan(computePercentile(fixed, 95, Outcome::actualSeconds));
   }
