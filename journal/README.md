@@ -54,6 +54,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Execution: one mechanism for switches, retries and chunks](execution-stage-identity.md)
 - [Plan switches under the text planner](execution-switch-measurements.md)
 - [One rule for switching](execution-switch-rule.md)
+- [Racing the form of a statement that overruns](statement-overruns.md)
+- [Switches that lost, and links that forgot](switch-losses.md)
 - [Execution: a node's own time right after it starts](execution-warm-up.md)
 - [Whole-table queries against their roofline](execution-whole-tables.md)
 - [Running stages on a node](local-stage-execution.md)

@@ -1,0 +1,28 @@
+# Switches that lost, and links that forgot
+
+## Released snapshots and restarted statements
+
+A worker closed a snapshot with its last stage, and a switch in transit then failed and retried. `Replanner` tried to predict such ends, and planned those sites on a new snapshot.
+That gave every stage there a new ID, so running statements were cancelled and sent again.
+
+The prediction is gone. A shared snapshot stays open for 750 ms after its last stage, or until the query ends. A snapshot that occupies a statement's connection still closes at once.
+In `differential --queries 60`, which forces switches, 20 of 302 switches were retries after a released snapshot before, and 0 of 282 after.
+
+`ExecutionProgress.restartsStatement` rejects any plan that cancels a statement and sends the same text to the same server, unless other keys halve its rows.
+A stage without inputs whose first report is still in transit now counts as running when the replanner asks which scans are about to end.
+
+## Slow links
+
+Without informative samples, the filter of a link's rate returns to its baseline, and each step of the round trip moves 70% of it there. Plans then used a link that was still slow.
+
+| Option | Result |
+|---|---|
+| Mix the measured rate into the filter's steps, with a share of 0.6 (d6cce11d) | Holds the rate, but also changes when probes are due and how soon a recovery is believed |
+| Leave the filter alone, and report the last measured rate of a degraded link until a sample refutes it | Chosen. The filter's decay is what makes a probe due, and a degraded link is probed while unused |
+
+With the first, adaptive plans in the simulation took 819 s over four seeds, against 828 s without retention.
+
+The simulations draw link jitter and the planner's ties from one generator, so one more probe can flip which copy a long query reads. On seed 1 that moves the static total
+between 211 and 267 s, and decides whether 500 queries contain one switch or none. The test for a switch therefore causes its own slowdown now.
+
+The paths from servers still return to their default, because their probes cannot refute a low rate.
