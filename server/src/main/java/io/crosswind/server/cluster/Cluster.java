@@ -6,6 +6,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.cluster.election.GossipElectionPolicy;
 import io.crosswind.server.cluster.election.VoterSupervisor;
 import io.crosswind.server.cluster.gateway.GatewayAssigner;
+import io.crosswind.server.cluster.gateway.StandbyPlanner;
 import io.crosswind.server.cluster.membership.GatewayActivity;
 import io.crosswind.server.cluster.membership.GossipMembership;
 import io.crosswind.server.cluster.membership.Membership;
@@ -183,6 +184,13 @@ public final class Cluster implements AutoCloseable {
             Duration.ofHours(1),
             () -> !regionProber.listPendingServers(membership.getConfig(), region).isEmpty(),
             () -> regionProber.probeRegions(membership.getConfig(), region)));
+    tasks.add(
+        new PeriodicTask(
+            "standby-gateways",
+            SERVER_CHECK_INTERVAL,
+            SETTLED_LEADER_INTERVAL,
+            this::isUnsettled,
+            new StandbyPlanner(membership)::updateStandbys));
     startLeaderTask("takeovers", _ -> takeovers.scheduleTakeovers());
     startLeaderTask("gateway-assignment", _ -> gatewayAssigner.assignGateways());
     startLeaderTask(

@@ -284,6 +284,7 @@ public final class ConfigLoader {
             "max_replica_lag_ms",
             "max_result_mb",
             "max_estimate_ms",
+            "drain_timeout_ms",
             "staleness_defaults");
     return new LimitsConfig(
         parseDuration(limits, "max_queue_ms", 0, 10_000),
@@ -295,6 +296,7 @@ public final class ConfigLoader {
             .map(value -> value.asLong(1, Integer.MAX_VALUE))
             .orElse(16_384L),
         parseDuration(limits, "max_estimate_ms", 1, 0),
+        parseDuration(limits, "drain_timeout_ms", 0, LimitsConfig.DEFAULT_DRAIN_TIMEOUT_MS),
         StalenessDefaults.parseDefaults(limits.listItems("staleness_defaults")));
   }
 

@@ -7,6 +7,7 @@ package io.crosswind.server.config;
  * @param maxReplicaLagMs a replica that lags further is not read
  * @param maxResultMb a query fails once its result has more MiB of values
  * @param maxEstimateMs a query with a longer estimate is refused; 0 for no limit
+ * @param drainTimeoutMs how long a node that is shutting down waits for its running queries
  */
 public record LimitsConfig(
     long maxQueueMs,
@@ -15,8 +16,13 @@ public record LimitsConfig(
     long maxReplicaLagMs,
     long maxResultMb,
     long maxEstimateMs,
+    long drainTimeoutMs,
     StalenessDefaults stalenessDefaults) {
-  /** Creates limits without {@code stalenessDefaults}. */
+  static final long DEFAULT_DRAIN_TIMEOUT_MS = 20_000;
+
+  /**
+   * Creates limits with the default {@code drainTimeoutMs}, and without {@code stalenessDefaults}.
+   */
   public LimitsConfig(
       long maxQueueMs,
       long queryTimeoutMs,
@@ -31,6 +37,7 @@ public record LimitsConfig(
         maxReplicaLagMs,
         maxResultMb,
         maxEstimateMs,
+        DEFAULT_DRAIN_TIMEOUT_MS,
         StalenessDefaults.NONE);
   }
 }

@@ -35,7 +35,8 @@ sealed interface Frame {
       List<String> unheardNodes,
       boolean isLossy,
       List<String> silentNodes,
-      long intervalMillis)
+      long intervalMillis,
+      FailureDetector.Report detectorReport)
       implements Frame {}
 
   /** A whole envelope. A nonzero {@code copyId} is shared with a copy on another connection. */

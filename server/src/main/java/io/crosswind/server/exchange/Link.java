@@ -64,11 +64,12 @@ final class Link {
   private long peerIncarnation;
   private long confirmedIncarnation;
   private volatile Frame.Heartbeat lastHeartbeat =
-      new Frame.Heartbeat(0, 0, List.of(), false, List.of(), 0);
+      new Frame.Heartbeat(0, 0, List.of(), false, List.of(), 0, FailureDetector.Report.EMPTY);
   private long lastHeartbeatMicros;
   private long lastEchoedMicros;
   private long lastRoundTripMicros;
   private long lastProgressMicros;
+  private volatile long lastAnswerMicros;
   private volatile long lastReceiveNanos = System.nanoTime();
   private int silentTickCount;
   private int remainingCongestionTickCount;
@@ -114,6 +115,11 @@ final class Link {
   /** Returns whether the peer, and not this node, has closed the last control connection. */
   boolean hasPeerClosed() {
     return hasPeerClosed;
+  }
+
+  /** Returns whether the peer has sent a heartbeat after {@code clockMicros} of this node. */
+  boolean hasAnsweredSince(long clockMicros) {
+    return isResponsive() && lastAnswerMicros > clockMicros;
   }
 
   boolean hasConnection(int index) {
@@ -197,7 +203,9 @@ final class Link {
       silentTickCount = 0;
       unansweredTickCount = 0;
       hasPeerClosed = false;
-      lastHeartbeat = new Frame.Heartbeat(0, 0, transport.listOtherNodes(), false, List.of(), 0);
+      lastHeartbeat =
+          new Frame.Heartbeat(
+              0, 0, transport.listOtherNodes(), false, List.of(), 0, FailureDetector.Report.EMPTY);
       transport.handleConnected(this);
     }
     sendQueuedBulk();
@@ -248,6 +256,7 @@ final class Link {
     if (silentTickCount >= RECONNECT_TICK_COUNT && hasConnection(LinkConnection.CONTROL)) {
       LOGGER.warn("reconnecting to node {}, which has been silent", peer.id());
       closeConnections();
+      transport.reportLinkFailure();
     }
     if (silentTickCount - tickCount + 1 >= BYPASS_TICK_COUNT) {
       isRecentlyHeard = false;
@@ -267,7 +276,11 @@ final class Link {
     }
   }
 
-  void sendHeartbeat(List<String> unheardNodes, List<String> silentNodes, long intervalMillis) {
+  void sendHeartbeat(
+      List<String> unheardNodes,
+      List<String> silentNodes,
+      long intervalMillis,
+      FailureDetector.Report detectorReport) {
     long nowMicros = transport.readClockMicros();
     boolean isEchoDue = lastHeartbeat.sendMicros() > lastEchoedMicros;
     long echoMicros = isEchoDue ? lastHeartbeat.sendMicros() + nowMicros - lastHeartbeatMicros : 0;
@@ -275,7 +288,13 @@ final class Link {
     writeFrame(
         LinkConnection.CONTROL,
         new Frame.Heartbeat(
-            nowMicros, echoMicros, unheardNodes, meter.isLossy(), silentNodes, intervalMillis));
+            nowMicros,
+            echoMicros,
+            unheardNodes,
+            meter.isLossy(),
+            silentNodes,
+            intervalMillis,
+            detectorReport));
   }
 
   void sendEnvelope(Envelope envelope, Transmission transmission) {
@@ -399,6 +418,7 @@ final class Link {
 
   /** Leaves the link silent, so that control messages still prefer a relay. */
   private void recordTransferProgress() {
+    transport.getDetector().recordArrival(peer.id());
     remainingCongestionTickCount = CONGESTION_EXPIRY_TICK_COUNT;
     silentTickCount = 0;
     unansweredTickCount = 0;
@@ -412,6 +432,7 @@ final class Link {
     silentTickCount = 0;
     isRecentlyHeard = hasConnection(LinkConnection.CONTROL);
     lastReceiveNanos = System.nanoTime();
+    transport.getDetector().recordArrival(peer.id());
     switch (frame) {
       case Frame.Hello _ -> throw new IllegalStateException("received a second greeting");
       case Frame.Padding _ -> {}
@@ -435,11 +456,20 @@ final class Link {
   }
 
   private void receiveHeartbeat(Frame.Heartbeat heartbeat) {
-    boolean isChanged = !heartbeat.unheardNodes().equals(lastHeartbeat.unheardNodes());
+    boolean isChanged =
+        !heartbeat.unheardNodes().equals(lastHeartbeat.unheardNodes())
+            || !heartbeat
+                .detectorReport()
+                .overdueNodes()
+                .equals(lastHeartbeat.detectorReport().overdueNodes());
+    if (!lastHeartbeat.unheardNodes().containsAll(heartbeat.unheardNodes())) {
+      transport.reportLinkFailure();
+    }
     lastHeartbeat = heartbeat;
     lastHeartbeatMicros = transport.readClockMicros();
     if (heartbeat.echoMicros() != 0) {
       lastRoundTripMicros = lastHeartbeatMicros;
+      lastAnswerMicros = heartbeat.echoMicros();
       unansweredTickCount = 0;
       long rttNanos =
           TimeUnit.MICROSECONDS.toNanos(Math.max(1, lastHeartbeatMicros - heartbeat.echoMicros()));
@@ -447,6 +477,13 @@ final class Link {
       minRttMillis = (int) TimeUnit.NANOSECONDS.toMillis(Collections.min(recentRttNanos));
       transport.getObserver().recordRoundTrip(peer.id(), rttNanos);
     }
+    transport
+        .getDetector()
+        .recordHeartbeat(
+            peer.id(),
+            heartbeat.intervalMillis(),
+            getLastMinRttMillis(),
+            heartbeat.detectorReport());
     if (isChanged) {
       transport.updateReachability();
     }

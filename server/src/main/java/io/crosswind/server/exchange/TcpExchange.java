@@ -20,6 +20,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +47,7 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   private final Transport transport;
   private final Map<Integer, Handler> handlers = new ConcurrentHashMap<>();
   private final Map<Long, PendingCall> pendingCalls = new ConcurrentHashMap<>();
+  private final LostCallDetector lostCalls = new LostCallDetector(this);
   // A random start keeps a response to an earlier process from matching a new call.
   private final AtomicLong lastCallId =
       new AtomicLong(ThreadLocalRandom.current().nextLong(1L << 48));
@@ -63,6 +65,8 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   public TcpExchange(ClusterConfig config, String nodeId) {
     transport = new Transport(config, nodeId, this::receiveEnvelope, this::createRelayTransmission);
     transport.addReachabilityListener(this::failUnreachableCalls);
+    transport.setLinkFailureListener(lostCalls::handleLinkFailure);
+    registerCallHandler(LostCallDetector.Inquiry.class, lostCalls::answerInquiry);
   }
 
   /** Listens on {@code cluster_port} and starts to connect to the other nodes. */
@@ -82,6 +86,18 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   /** Returns whether this node hears {@code node}, or hears another node that does. */
   public boolean isReachable(String node) {
     return transport.isReachable(node);
+  }
+
+  public FailureDetector.Verdict getVerdict() {
+    return transport.getVerdict();
+  }
+
+  /**
+   * Returns whether this process has just resumed from a pause, and some node that it reached
+   * before has not answered since or fails {@code isNodeUp}. That lasts a few seconds at most.
+   */
+  public boolean isResuming(Predicate<String> isNodeUp) {
+    return transport.isResuming(isNodeUp);
   }
 
   /** Returns whether {@code node} has closed its connections, as a process that exits does. */
@@ -106,7 +122,10 @@ public final class TcpExchange implements Exchange, AutoCloseable {
     return isLocal(node) ? 0 : link == null ? Integer.MAX_VALUE : link.getMinRttMillis();
   }
 
-  /** {@code listener} runs on the event loop after {@link #isReachable} changes for any node. */
+  /**
+   * {@code listener} runs on the event loop after {@link #isReachable} or {@link #getVerdict}
+   * changes.
+   */
   public void addReachabilityListener(Runnable listener) {
     transport.addReachabilityListener(listener);
   }
@@ -275,6 +294,10 @@ public final class TcpExchange implements Exchange, AutoCloseable {
             reply -> decodeResponse(reply, type), chooseExecutor(request.getClass()));
     Transmission transmission =
         createCallTransmission(() -> call.failResponse("did not acknowledge the request"));
+    if (!LostCallDetector.isInquiryTraffic(envelope)) {
+      lostCalls.addOutgoingCall(
+          callId, node, transmission, () -> call.failResponse("lost the request or its response"));
+    }
     sendEnvelope(node, envelope, transmission);
     if (!isReachable(node)) {
       // No change of reachability would end this call.
@@ -290,6 +313,7 @@ public final class TcpExchange implements Exchange, AutoCloseable {
     var _ =
         result.whenComplete((_, _) -> {
           pendingCalls.remove(callId);
+          lostCalls.removeOutgoingCall(callId);
           transmission.tryWithdraw();
         });
     return result;
@@ -333,17 +357,37 @@ public final class TcpExchange implements Exchange, AutoCloseable {
         createCallTransmission(() -> sendEnvelope(node, response, new Transmission())));
   }
 
+  /** Answers on another thread. Like {@link #sendResponse}, it resends a lost response once. */
+  private void serveCall(String sender, Envelope request) {
+    var response = new CompletableFuture<Envelope>();
+    Transmission transmission =
+        createCallTransmission(() -> {
+          var copy = new Transmission();
+          lostCalls.addServedCall(sender, request.callId(), copy);
+          sendEnvelope(sender, response.resultNow(), copy);
+        });
+    lostCalls.addServedCall(sender, request.callId(), transmission);
+    Handler handler = handlers.get(request.typeId());
+    chooseExecutor(handler == null ? Object.class : handler.type())
+        .execute(() -> {
+          response.complete(answerCall(sender, request));
+          sendEnvelope(sender, response.resultNow(), transmission);
+        });
+  }
+
   private Transmission sendEnvelope(String node, Envelope envelope, Transmission transmission) {
-    String relay = router.chooseRelay(node, envelope.payload().bytes().length);
+    // The router may still prefer the relay whose failure an inquiry is about.
+    String relay =
+        LostCallDetector.isInquiryTraffic(envelope)
+            ? null
+            : router.chooseRelay(node, envelope.payload().bytes().length);
     transport.runOnEventLoop(() -> transport.routeEnvelope(node, relay, envelope, transmission, 0));
     return transmission;
   }
 
   private void receiveEnvelope(String sender, Envelope envelope) {
     if (envelope.callId() > 0) {
-      Handler handler = handlers.get(envelope.typeId());
-      chooseExecutor(handler == null ? Object.class : handler.type())
-          .execute(() -> sendResponse(sender, answerCall(sender, envelope)));
+      serveCall(sender, envelope);
     } else if (envelope.callId() < 0) {
       PendingCall call = pendingCalls.get(-envelope.callId());
       if (call != null) {

@@ -23,6 +23,9 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +45,21 @@ final class Transport implements AutoCloseable {
   static final Duration ROUTE_TIMEOUT =
       Duration.ofMillis(MAX_ROUTE_RETRY_COUNT * ROUTE_RETRY_MILLIS);
 
+  /** After a pause of this length, the other nodes may have given this one up. */
+  private static final long MIN_PAUSE_MICROS = TimeUnit.MILLISECONDS.toMicros(1_500);
+
+  private static final long RESUME_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(3);
+
+  /** The end of a pause of this process, and the nodes that were reachable before it. */
+  private record Resumption(long clockMicros, Set<String> nodes) {}
+
   private final NodeConfig localNode;
+  private final FailureDetector detector;
+  private volatile FailureDetector.Verdict verdict = FailureDetector.Verdict.HEALTHY;
+  private List<String> announcedOverdueNodes = List.of();
+  private volatile long tickDueMicros = Long.MAX_VALUE;
+  private volatile Resumption resumption = new Resumption(0, Set.of());
+  private Set<String> previousTickNodes = Set.of();
   private final long incarnation = new SecureRandom().nextLong(1, Long.MAX_VALUE);
   private final long startNanos = System.nanoTime();
   private final EventLoopGroup eventLoop =
@@ -59,6 +76,7 @@ final class Transport implements AutoCloseable {
   private int ticksPerHeartbeat = 1;
   private volatile long activityNanos = startNanos;
   private volatile boolean isSuspended;
+  private volatile Runnable linkFailureListener = () -> {};
   private volatile LinkObserver observer = new LinkObserver() {};
 
   /**
@@ -74,6 +92,7 @@ final class Transport implements AutoCloseable {
     this.relayTransmissionFactory = relayTransmissionFactory;
     localNode = config.getNode(nodeId);
     reachableNodes = Set.of(nodeId);
+    detector = new FailureDetector(nodeId, () -> readClockMicros() / 1_000);
     connector =
         new Connector(this, eventLoop, NodeCertificate.findFiles(config.security(), nodeId));
     updateNodes(config.nodes());
@@ -95,6 +114,7 @@ final class Transport implements AutoCloseable {
       nodes.stream()
           .filter(node -> !node.id().equals(localNode.id()))
           .forEach(node -> links.computeIfAbsent(node.id(), _ -> new Link(this, node)));
+      detector.updatePeers(listOtherNodes());
     });
   }
 
@@ -143,8 +163,40 @@ final class Transport implements AutoCloseable {
     return reachableNodes.contains(node);
   }
 
+  /** Confined to the event loop. */
+  FailureDetector getDetector() {
+    return detector;
+  }
+
+  FailureDetector.Verdict getVerdict() {
+    return verdict;
+  }
+
+  /** See {@link TcpExchange#isResuming}. */
+  boolean isResuming(Predicate<String> isNodeUp) {
+    long nowMicros = readClockMicros();
+    if (nowMicros - tickDueMicros > MIN_PAUSE_MICROS) {
+      return true;
+    }
+    Resumption last = resumption;
+    return nowMicros - last.clockMicros() < RESUME_TIMEOUT_MICROS
+        && last.nodes().stream()
+            .flatMap(node -> Stream.ofNullable(links.get(node)))
+            .anyMatch(link ->
+                !link.hasAnsweredSince(last.clockMicros()) || !isNodeUp.test(link.getPeer().id()));
+  }
+
   void addReachabilityListener(Runnable listener) {
     reachabilityListeners.add(listener);
+  }
+
+  void setLinkFailureListener(Runnable listener) {
+    linkFailureListener = listener;
+  }
+
+  /** Called when any link of the cluster may have lost messages. */
+  void reportLinkFailure() {
+    linkFailureListener.run();
   }
 
   /** While suspended, this node has no connections, like one that has exited. */
@@ -246,6 +298,7 @@ final class Transport implements AutoCloseable {
 
   /** Tells the peers at once, so that they need not wait a tick to agree that a node has died. */
   void handleDisconnected() {
+    reportLinkFailure();
     runOnEventLoop(this::sendHeartbeats);
   }
 
@@ -264,8 +317,14 @@ final class Transport implements AutoCloseable {
     heardLinks.stream()
         .filter(this::hasInboundFailure)
         .forEach(link -> nodes.remove(link.getPeer().id()));
-    if (!nodes.equals(reachableNodes)) {
+    FailureDetector.Verdict newVerdict = detector.updateVerdict();
+    if (!nodes.equals(reachableNodes) || !newVerdict.equals(verdict)) {
+      if (!nodes.containsAll(reachableNodes)
+          || !verdict.suspectedNodes().containsAll(newVerdict.suspectedNodes())) {
+        reportLinkFailure();
+      }
       reachableNodes = nodes;
+      verdict = newVerdict;
       reachabilityListeners.forEach(Transport::runLogged);
     }
   }
@@ -288,9 +347,10 @@ final class Transport implements AutoCloseable {
   private void handleTick() {
     int elapsedTickCount = ticksPerHeartbeat;
     ticksPerHeartbeat = isBusy() ? 1 : IDLE_TICKS_PER_HEARTBEAT;
-    scheduleTask(
-        this::handleTick,
-        Timeouts.alignDelay(Duration.ofMillis(ticksPerHeartbeat * TICK_MILLIS)).toMillis());
+    long delayMillis =
+        Timeouts.alignDelay(Duration.ofMillis(ticksPerHeartbeat * TICK_MILLIS)).toMillis();
+    scheduleTask(this::handleTick, delayMillis);
+    measureLateness(delayMillis);
     for (Link link : links.values()) {
       link.handleTicks(elapsedTickCount);
       connector.dialMissingConnections(link);
@@ -299,13 +359,25 @@ final class Transport implements AutoCloseable {
     // A peer's heartbeat can be overdue before the next tick only if it has been silent for a
     // while.
     if (ticksPerHeartbeat == 1) {
-      links.values().stream()
-          .mapToLong(Link::getMillisUntilSilent)
+      LongStream.concat(
+              detector.listTimeoutMillis(),
+              links.values().stream().mapToLong(Link::getMillisUntilSilent))
           .filter(millis -> millis > 0 && millis < TICK_MILLIS)
           .map(millis -> Math.ceilDiv(millis, SILENCE_CHECK_MILLIS) * SILENCE_CHECK_MILLIS)
           .distinct()
           .forEach(millis -> scheduleTask(this::announceSilence, millis));
     }
+  }
+
+  private void measureLateness(long nextDelayMillis) {
+    long nowMicros = readClockMicros();
+    long latenessMicros = Math.max(0, nowMicros - tickDueMicros);
+    detector.recordTick(TimeUnit.MICROSECONDS.toMillis(latenessMicros));
+    if (latenessMicros > MIN_PAUSE_MICROS) {
+      resumption = new Resumption(nowMicros, previousTickNodes);
+    }
+    previousTickNodes = reachableNodes;
+    tickDueMicros = nowMicros + TimeUnit.MILLISECONDS.toMicros(nextDelayMillis);
   }
 
   private void scheduleTask(Runnable task, long delayMillis) {
@@ -319,17 +391,20 @@ final class Transport implements AutoCloseable {
             .map(link -> link.getPeer().id())
             .toList();
     announcedSilentNodes = listSilentNodes();
+    FailureDetector.Report report = detector.createReport();
+    announcedOverdueNodes = report.overdueNodes();
     links
         .values()
         .forEach(link ->
             link.sendHeartbeat(
-                unheardNodes, announcedSilentNodes, ticksPerHeartbeat * TICK_MILLIS));
+                unheardNodes, announcedSilentNodes, ticksPerHeartbeat * TICK_MILLIS, report));
     updateReachability();
   }
 
-  /** Tells the peers at once that this node can no longer relay to some node. */
+  /** Tells the peers at once that this node can no longer relay to some node, or misses it. */
   private void announceSilence() {
-    if (!announcedSilentNodes.containsAll(listSilentNodes())) {
+    if (!announcedSilentNodes.containsAll(listSilentNodes())
+        || !announcedOverdueNodes.containsAll(detector.createReport().overdueNodes())) {
       sendHeartbeats();
     }
   }

@@ -44,7 +44,6 @@ import org.slf4j.LoggerFactory;
 /** One running Crosswind process. */
 public final class Node implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
 
   /** Long enough for the other nodes to learn of the drain and stop sending new stages. */
   private static final Duration MIN_DRAIN_TIME = Duration.ofMillis(500);
@@ -263,7 +262,7 @@ public final class Node implements AutoCloseable {
   /** Refuses new queries, lets running work finish for a bounded time, and stops every part. */
   @Override
   public void close() {
-    close(DRAIN_TIMEOUT);
+    close(Duration.ofMillis(config.limits().drainTimeoutMs()));
   }
 
   @VisibleForTesting

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -219,6 +220,11 @@ public final class PostgresConnection implements AutoCloseable {
     } catch (IOException failure) {
       throw closeAfterFailure(failure);
     }
+  }
+
+  /** A read that has timed out starts again if {@code extender}, which may block, returns true. */
+  public void setTimeoutExtender(BooleanSupplier extender) {
+    activity.setTimeoutExtender(extender);
   }
 
   public long getReceivedByteCount() {

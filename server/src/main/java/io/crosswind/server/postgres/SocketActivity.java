@@ -5,8 +5,10 @@ import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.SocketTimeoutException;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /** Lets other threads see whether a connection's streams are blocked, and how far they have got. */
 final class SocketActivity {
@@ -18,6 +20,7 @@ final class SocketActivity {
   private volatile long requestOffset;
   private volatile boolean isReading;
   private volatile boolean isWriting;
+  private volatile BooleanSupplier timeoutExtender = () -> false;
 
   /** Observes only reads into arrays. */
   InputStream observeInput(InputStream input) {
@@ -26,7 +29,7 @@ final class SocketActivity {
       public int read(byte[] bytes, int offset, int length) throws IOException {
         isReading = true;
         try {
-          int readCount = input.read(bytes, offset, length);
+          int readCount = readWithExtensions(input, bytes, offset, length);
           receivedByteCount.addAndGet(Math.max(0, readCount));
           return readCount;
         } finally {
@@ -34,6 +37,24 @@ final class SocketActivity {
         }
       }
     };
+  }
+
+  void setTimeoutExtender(BooleanSupplier extender) {
+    timeoutExtender = extender;
+  }
+
+  private int readWithExtensions(InputStream input, byte[] bytes, int offset, int length)
+      throws IOException {
+    while (true) {
+      try {
+        return input.read(bytes, offset, length);
+      } catch (SocketTimeoutException timeout) {
+        // The answer may arrive while the extender decides.
+        if (!timeoutExtender.getAsBoolean() && input.available() == 0) {
+          throw timeout;
+        }
+      }
+    }
   }
 
   /** Observes only writes of arrays. */

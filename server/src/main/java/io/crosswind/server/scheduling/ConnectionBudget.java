@@ -37,6 +37,12 @@ public record ConnectionBudget(
   /** From this budget on, one connection is left for a takeover. */
   private static final int MIN_BUDGET_WITH_SPARE = 8;
 
+  /** From this budget on, a source that has the server to itself has a standby gateway. */
+  private static final int MIN_BUDGET_WITH_STANDBY = 12;
+
+  /** With three workers, a schema import and a long statement do not block all lookups. */
+  private static final int MAX_STANDBY_CONNECTION_COUNT = 4;
+
   /**
    * What the configuration says about a server.
    *
@@ -52,6 +58,11 @@ public record ConnectionBudget(
           Stream.concat(Stream.ofNullable(maxConnections), Stream.ofNullable(other.maxConnections))
               .min(Integer::compare)
               .orElse(null));
+    }
+
+    /** Returns whether a server of sufficient size would have a standby gateway. */
+    public boolean allowsStandby() {
+      return sessionCount == 1 && getMaxSessionConnections() >= MIN_BUDGET_WITH_STANDBY;
     }
 
     /** Returns the most that one session could get from a server of any size. */
@@ -97,6 +108,18 @@ public record ConnectionBudget(
         .map(configuredCount ->
             "max_connections applies to the whole server, and %d is too few for its %d sources and replicas; they use %d connections, for one statement at a time each; remove max_connections from all of them, or set it to their total"
                 .formatted(configuredCount, settings.sessionCount(), getTotalCount()));
+  }
+
+  /** Returns the connections of a standby gateway, or 0 if the budget has no room for one. */
+  public int getStandbyCount() {
+    return allowsLending && getSessionCount() == 1 && getTotalCount() >= MIN_BUDGET_WITH_STANDBY
+        ? Math.min(MAX_STANDBY_CONNECTION_COUNT, getTotalCount() / 4)
+        : 0;
+  }
+
+  /** Returns the limit for all nodes' sessions with a source that has a standby gateway. */
+  public int getSourceLimit() {
+    return Math.min(getUsableCount(), getSessionLimit() + getStandbyCount());
   }
 
   public int getMaxSessionCount() {

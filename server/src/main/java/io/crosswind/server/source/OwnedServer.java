@@ -23,14 +23,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiFunction;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One server for as long as this node is its gateway: reconnects, and tracks replica lag. */
+/**
+ * One server for as long as this node is its gateway or standby gateway, or finishes its queries:
+ * reconnects, and tracks replica lag.
+ */
 final class OwnedServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(OwnedServer.class);
   private static final String SYSTEM_USER = "";
@@ -44,6 +46,13 @@ final class OwnedServer implements AutoCloseable {
   private static final Duration SESSION_POLL_INTERVAL = Duration.ofMillis(20);
   private static final int POLLS_PER_PING = 150;
   private static final Duration LASTING_OUTAGE = Duration.ofSeconds(10);
+
+  /** An outage that all nodes confirm is lasting after this long, which a restart does not take. */
+  private static final Duration CONFIRMED_OUTAGE = Duration.ofSeconds(2);
+
+  /** A session can outlast this much silence for its running statements, but takes no new ones. */
+  private static final Duration MAX_SILENCE_FOR_NEW_WORK = Duration.ofSeconds(15);
+
   private static final double MAX_LAG_INTERVAL_SECONDS = 1;
 
   /** How long a query waits for a new connection in a lasting outage, apart from round trips. */
@@ -58,10 +67,40 @@ final class OwnedServer implements AutoCloseable {
   /** A session that the connection budget has refused costs the server a login for each attempt. */
   private static final Duration MAX_BUDGET_RETRY_DELAY = Duration.ofSeconds(30);
 
+  /** Coordinators that have not learned of a move yet send stages to the previous gateway. */
+  private static final Duration RETIREMENT_DELAY = Duration.ofSeconds(2);
+
+  /** What this node is for the server. A retired one only finishes its leases. */
+  enum Role {
+    GATEWAY,
+    STANDBY,
+    RETIRED
+  }
+
+  /** The node's side of the server's sessions. */
+  interface Owner {
+    SourceDriver.Ownership describeOwnership(Role role, long epoch);
+
+    ServerSession openSession(
+        ServerConfig server, SourceDriver.Ownership ownership, ConnectionBudget.Settings settings);
+
+    /** Returns whether every live node has failed its latest attempt to connect to the server. */
+    boolean isServerDown();
+
+    /**
+     * Called repeatedly once {@link OwnedServer#hasRetired} is true, until the server is closed.
+     */
+    void handleRetirement();
+  }
+
+  private record Assignment(Role role, long epoch) {}
+
   private volatile ServerConfig config;
   private volatile ConnectionBudget.Settings budgetSettings;
-  private final long epoch;
-  private final BiFunction<ServerConfig, ConnectionBudget.Settings, ServerSession> connector;
+  private volatile Assignment assignment;
+  private volatile long lastUseNanos = System.nanoTime() - RETIREMENT_DELAY.toNanos();
+  private final AtomicBoolean isDiskStarted = new AtomicBoolean();
+  private final Owner owner;
   private final LoginStallDetector stallDetector;
   private final LagTracker lagTracker;
   private final DoubleSupplier maxLagSeconds;
@@ -104,15 +143,16 @@ final class OwnedServer implements AutoCloseable {
   OwnedServer(
       ServerConfig config,
       ConnectionBudget.Settings budgetSettings,
+      Role role,
       long epoch,
-      BiFunction<ServerConfig, ConnectionBudget.Settings, ServerSession> connector,
+      Owner owner,
       LoginStallDetector stallDetector,
       LagTracker lagTracker,
       DoubleSupplier maxLagSeconds) {
     this.config = config;
     this.budgetSettings = budgetSettings;
-    this.epoch = epoch;
-    this.connector = connector;
+    assignment = new Assignment(role, epoch);
+    this.owner = owner;
     this.stallDetector = stallDetector;
     disk = new ServerDisk(config.name(), this::readStorage, shutdown);
     this.lagTracker = lagTracker;
@@ -121,8 +161,42 @@ final class OwnedServer implements AutoCloseable {
 
   void start() {
     Thread.startVirtualThread(this::maintainSession);
-    disk.start();
+    startDiskIfGateway();
     Thread.startVirtualThread(this::trackLag);
+  }
+
+  private void startDiskIfGateway() {
+    if (isGateway() && !isDiskStarted.getAndSet(true)) {
+      disk.start();
+    }
+  }
+
+  /** Keeps the session and its leases, and has it read its ownership again. */
+  void assignRole(Role role, long epoch) {
+    if (isGateway()) {
+      lastUseNanos = System.nanoTime();
+    }
+    assignment = new Assignment(role, epoch);
+    startDiskIfGateway();
+    supervisorSleeper.wakeUp();
+  }
+
+  boolean isGateway() {
+    return assignment.role() == Role.GATEWAY;
+  }
+
+  /** Returns whether no query needs the session of a retired server any longer. */
+  boolean hasRetired() {
+    return assignment.role() == Role.RETIRED
+        && (findSession().filter(opened -> opened.findFailure().isEmpty()).isEmpty()
+            || (leaseCount.get() == 0
+                && findPredecessor().isEmpty()
+                && System.nanoTime() - lastUseNanos > RETIREMENT_DELAY.toNanos()));
+  }
+
+  private SourceDriver.Ownership describeOwnership() {
+    Assignment current = assignment;
+    return owner.describeOwnership(current.role(), current.epoch());
   }
 
   ServerConfig getConfig() {
@@ -154,7 +228,7 @@ final class OwnedServer implements AutoCloseable {
     Optional<ServerSession> previousSession = previous.findSession();
     if (previousSession.isEmpty()
         || previous.leaseCount.get() == 0
-        || previous.epoch != epoch
+        || previous.getEpoch() != getEpoch()
         || previous.findPredecessor().isPresent()
         || !previous.config.url().formatAddress().equals(config.url().formatAddress())
         || previous.config.url().user().equals(config.url().user())) {
@@ -184,6 +258,7 @@ final class OwnedServer implements AutoCloseable {
   }
 
   void removeLease() {
+    lastUseNanos = System.nanoTime();
     leaseCount.decrementAndGet();
   }
 
@@ -196,7 +271,7 @@ final class OwnedServer implements AutoCloseable {
   }
 
   long getEpoch() {
-    return epoch;
+    return assignment.epoch();
   }
 
   ScanMerger getMerger() {
@@ -310,6 +385,14 @@ final class OwnedServer implements AutoCloseable {
    * new attempt and fails for good.
    */
   ServerSession awaitSessionForQuery(CancellationToken cancellation) {
+    if (findSession()
+        .filter(opened -> opened.getSilenceNanos() > MAX_SILENCE_FOR_NEW_WORK.toNanos())
+        .filter(opened -> !opened.isResponsive() && opened.findFailure().isEmpty())
+        .isPresent()) {
+      throw new QueryException(
+          SourceErrors.createUnreachableError("the server does not answer")
+              .withKind(QueryError.Kind.PERMANENT));
+    }
     if (!isOutageLasting) {
       return awaitSession(cancellation);
     }
@@ -417,9 +500,13 @@ final class OwnedServer implements AutoCloseable {
       isAttemptRequested = false;
       wasAttemptRejected = false;
       CompletableFuture<ServerSession> attempt = nextAttempt.getAndSet(new CompletableFuture<>());
-      try (ServerSession opened = connector.apply(config, budgetSettings);
+      try (ServerSession opened = owner.openSession(config, describeOwnership(), budgetSettings);
           var _ = shutdown.onCancel(opened::close)) {
-        LOGGER.info("connected to server {} at epoch {}", config.name(), epoch);
+        if (isGateway()) {
+          LOGGER.info("connected to server {} at epoch {}", config.name(), getEpoch());
+        } else {
+          LOGGER.info("standing by for server {}", config.name());
+        }
         delay = MIN_RECONNECT_DELAY;
         publishSession(opened);
         attempt.complete(opened);
@@ -429,8 +516,10 @@ final class OwnedServer implements AutoCloseable {
         outageStartNanos = System.nanoTime() - opened.getSilenceNanos();
       } catch (RuntimeException failure) {
         QueryError error = QueryError.fromThrowable(failure);
-        if (!hasConnectionFailed()) {
+        if (!hasConnectionFailed() && isGateway()) {
           LOGGER.warn("server {} is unreachable: {}", config.name(), error.message());
+        } else if (!hasConnectionFailed()) {
+          LOGGER.info("cannot stand by for server {}: {}", config.name(), error.message());
         }
         publishFailure(error.message());
         boolean isOverBudget = error.sqlState().equals(SqlState.CONFIGURATION_LIMIT_EXCEEDED);
@@ -444,7 +533,8 @@ final class OwnedServer implements AutoCloseable {
             isOverBudget
                 || error.sqlState().matches("(28|3D).*")
                 || (error.cause() != QueryError.Cause.NO_REACHABLE_SERVER
-                    && System.nanoTime() - outageStartNanos > LASTING_OUTAGE.toNanos());
+                    && System.nanoTime() - outageStartNanos
+                        > (owner.isServerDown() ? CONFIRMED_OUTAGE : LASTING_OUTAGE).toNanos());
         wasAttemptRejected = !error.sqlState().startsWith("08");
         if (System.nanoTime() - attemptStartNanos < LAST_ATTEMPT_TIMEOUT.toNanos()) {
           stallDetector.clearStall();
@@ -455,7 +545,7 @@ final class OwnedServer implements AutoCloseable {
             Collections.min(
                 List.of(
                     delay.multipliedBy(2),
-                    isOverBudget ? MAX_BUDGET_RETRY_DELAY : MAX_RECONNECT_DELAY));
+                    isOverBudget || !isGateway() ? MAX_BUDGET_RETRY_DELAY : MAX_RECONNECT_DELAY));
       }
     }
     publishFailure("the server's gateway has changed");
@@ -502,6 +592,10 @@ final class OwnedServer implements AutoCloseable {
       }
       predecessor = findPredecessor().orElse(null);
       opened.updateBudgetSettings(budgetSettings);
+      opened.updateOwnership(describeOwnership());
+      if (hasRetired()) {
+        owner.handleRetirement();
+      }
       if (hasNewLease.getAndSet(false) || leaseCount.get() > 0) {
         opened.recordDemand(scheduler.getRunningCount() + scheduler.getQueuedCount());
       }
@@ -514,7 +608,9 @@ final class OwnedServer implements AutoCloseable {
     outageCause = opened.findFailure().orElseThrow().message();
     isOutageLasting = opened.getSilenceNanos() > LASTING_OUTAGE.toNanos();
     session = new CompletableFuture<>();
-    if (!shutdown.isCancelled()) {
+    if (hasRetired()) {
+      owner.handleRetirement();
+    } else if (!shutdown.isCancelled() && isGateway()) {
       LOGGER.warn("lost server {}: {}", config.name(), outageCause);
     }
   }

@@ -140,6 +140,9 @@ public interface ServerSession extends AutoCloseable {
    */
   int shrinkConnectionLimit();
 
+  /** Promotes or demotes the session, and fences the nodes that are no longer protected. */
+  default void updateOwnership(SourceDriver.Ownership ownership) {}
+
   /**
    * Has the server end this session when a later gateway connects as {@code successorRole}, which
    * cannot terminate it. Does not block.

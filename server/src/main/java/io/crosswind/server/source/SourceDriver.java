@@ -17,13 +17,30 @@ public interface SourceDriver {
    * @param nodeKey identifies this node and its cluster
    * @param clusterNodeKeys the keys of all nodes of the cluster
    * @param epoch higher for each new gateway of the server
+   * @param protectedNodeKeys the other nodes whose sessions a {@link Mode#GATEWAY} leaves open
    */
-  record Ownership(long clusterId, String nodeKey, Set<String> clusterNodeKeys, long epoch) {}
+  record Ownership(
+      long clusterId,
+      String nodeKey,
+      Set<String> clusterNodeKeys,
+      long epoch,
+      Mode mode,
+      Set<String> protectedNodeKeys) {}
+
+  /** How a session shares its source with those of other nodes. */
+  enum Mode {
+    /** The gateway of a source without a standby gateway. It fences all other sessions. */
+    SOLE_GATEWAY,
+    /** A gateway that uses what its standby and its predecessor leave of the source's limit. */
+    GATEWAY,
+    /** Finishes the queries that it has, and then keeps only a few idle connections. */
+    STANDBY
+  }
 
   /**
-   * Ends the sessions of the server's earlier gateways and connects. Fails if a gateway with a
-   * higher epoch is connected, and with SQLSTATE 53400 if the server's connection budget cannot
-   * serve another session.
+   * Ends the unprotected sessions of the server's earlier gateways and connects. Fails if a gateway
+   * with a higher epoch is connected, and with SQLSTATE 53400 if the server's connection budget
+   * cannot serve another session.
    */
   ServerSession openSession(
       ServerConfig server,

@@ -15,6 +15,7 @@ import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.scheduling.ConnectionBudget;
 import io.crosswind.server.scheduling.QueuedWork;
+import io.crosswind.server.source.OwnedServer.Role;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -199,11 +200,23 @@ public final class SourceGateway implements AutoCloseable {
   }
 
   public boolean isOwner(String server) {
-    return servers.containsKey(server);
+    OwnedServer owned = servers.get(server);
+    return owned != null && owned.isGateway();
+  }
+
+  /** Returns the servers with which this node has a responsive session, in any role. */
+  public Set<String> listConnectedServers() {
+    return servers.values().stream()
+        .filter(server -> server.findSession().filter(ServerSession::isResponsive).isPresent())
+        .map(server -> server.getConfig().name())
+        .collect(Collectors.toSet());
   }
 
   public List<ServerActivity> listOwnedServers() {
-    return servers.values().stream().map(OwnedServer::getActivity).toList();
+    return servers.values().stream()
+        .filter(OwnedServer::isGateway)
+        .map(OwnedServer::getActivity)
+        .toList();
   }
 
   /**
@@ -237,7 +250,7 @@ public final class SourceGateway implements AutoCloseable {
 
   OwnedServer getServer(String name) {
     OwnedServer server = servers.get(name);
-    if (server == null) {
+    if (server == null || (!server.isGateway() && server.findSession().isEmpty())) {
       throw new QueryException(
           SourceErrors.createUnreachableError(
               "node \"%s\" is not the gateway of source server \"%s\""
@@ -253,7 +266,7 @@ public final class SourceGateway implements AutoCloseable {
     }
     String previousNodeKey = localNodeKey;
     for (NodeConfig node : config.nodes()) {
-      String key = membership.getLogId() + " " + node.host() + ":" + node.clusterPort();
+      String key = formatNodeKey(node);
       nodeKeys.add(key);
       if (node.id().equals(membership.getLocalNode())) {
         localNodeKey = key;
@@ -269,21 +282,27 @@ public final class SourceGateway implements AutoCloseable {
     Set<String> ownedNames = new HashSet<>();
     for (ServerConfig server : config.listServers()) {
       OwnedServer current = servers.get(server.name());
+      // With the epoch read first, a move in between cannot give the old gateway the new epoch.
+      long tableEpoch = membership.getGatewayEpoch(server.name());
       Optional<String> gateway = membership.findGateway(server.name());
-      if (gateway.map(membership.getLocalNode()::equals).orElse(current != null)) {
-        ownedNames.add(server.name());
-        ConnectionBudget.Settings settings =
-            requireNonNull(settingsByEndpoint.get(server.formatEndpoint()));
-        long epoch =
-            current != null && gateway.isEmpty()
-                ? current.getEpoch()
-                : membership.getGatewayEpoch(server.name());
-        if (current == null
-            || !localNodeKey.equals(previousNodeKey)
-            || current.getEpoch() != epoch
-            || !current.tryApplyConfig(server, settings)) {
-          replaceServer(server, settings, epoch);
+      Role role =
+          gateway.map(membership.getLocalNode()::equals).orElse(isOwner(server.name()))
+              ? Role.GATEWAY
+              : membership.isStandbyGateway(server.name()) ? Role.STANDBY : Role.RETIRED;
+      long epoch = current != null && gateway.isEmpty() ? current.getEpoch() : tableEpoch;
+      ConnectionBudget.Settings settings =
+          requireNonNull(settingsByEndpoint.get(server.formatEndpoint()));
+      if (current != null
+          && localNodeKey.equals(previousNodeKey)
+          && canChangeRole(current, role, epoch)
+          && current.tryApplyConfig(server, settings)) {
+        current.assignRole(role, epoch);
+        if (!current.hasRetired()) {
+          ownedNames.add(server.name());
         }
+      } else if (role != Role.RETIRED) {
+        ownedNames.add(server.name());
+        replaceServer(server, settings, role, epoch);
       }
     }
     for (String name : List.copyOf(servers.keySet())) {
@@ -293,21 +312,76 @@ public final class SourceGateway implements AutoCloseable {
     }
   }
 
-  private void replaceServer(ServerConfig server, ConnectionBudget.Settings settings, long epoch) {
-    long clusterId = membership.getLogId();
-    String nodeKey = localNodeKey;
+  private String formatNodeKey(NodeConfig node) {
+    return membership.getLogId() + " " + node.host() + ":" + node.clusterPort();
+  }
+
+  /** A server without a session starts anew in another role, without the old one's failures. */
+  private boolean canChangeRole(OwnedServer server, Role role, long epoch) {
+    return (server.isGateway()
+            ? role == Role.GATEWAY && server.getEpoch() == epoch
+            : role != Role.GATEWAY)
+        || (membership.allowsStandbyGateway(server.getConfig().name())
+            && server.findSession().filter(ServerSession::isResponsive).isPresent());
+  }
+
+  /** Opens the sessions of one server under this node's identity at the time of its creation. */
+  private final class ServerOwner implements OwnedServer.Owner {
+    private final long clusterId = membership.getLogId();
+    private final String nodeKey = localNodeKey;
+    private final String serverName;
+
+    ServerOwner(String serverName) {
+      this.serverName = serverName;
+    }
+
+    @Override
+    public SourceDriver.Ownership describeOwnership(Role role, long epoch) {
+      SourceDriver.Mode mode =
+          role != Role.GATEWAY
+              ? SourceDriver.Mode.STANDBY
+              : membership.allowsStandbyGateway(serverName)
+                  ? SourceDriver.Mode.GATEWAY
+                  : SourceDriver.Mode.SOLE_GATEWAY;
+      Set<String> protectedKeys =
+          mode != SourceDriver.Mode.GATEWAY
+              ? Set.of()
+              : membership.listNodes().stream()
+                  .filter(node ->
+                      !node.id().equals(membership.getLocalNode())
+                          && membership.mayUseSession(node.id(), serverName))
+                  .map(SourceGateway.this::formatNodeKey)
+                  .collect(Collectors.toSet());
+      return new SourceDriver.Ownership(
+          clusterId, nodeKey, Set.copyOf(nodeKeys), epoch, mode, protectedKeys);
+    }
+
+    @Override
+    public ServerSession openSession(
+        ServerConfig server, SourceDriver.Ownership ownership, ConnectionBudget.Settings settings) {
+      return driver.openSession(server, config.security(), ownership, settings, spoolFactory);
+    }
+
+    @Override
+    public boolean isServerDown() {
+      return membership.isServerUnreachable(serverName);
+    }
+
+    @Override
+    public void handleRetirement() {
+      updateOwnership();
+    }
+  }
+
+  private void replaceServer(
+      ServerConfig server, ConnectionBudget.Settings settings, Role role, long epoch) {
     var owned =
         new OwnedServer(
             server,
             settings,
+            role,
             epoch,
-            (currentServer, currentSettings) ->
-                driver.openSession(
-                    currentServer,
-                    config.security(),
-                    new SourceDriver.Ownership(clusterId, nodeKey, Set.copyOf(nodeKeys), epoch),
-                    currentSettings,
-                    spoolFactory),
+            new ServerOwner(server.name()),
             new LoginStallDetector(
                 timeout -> driver.pingServer(server, timeout),
                 () -> tryLogIn(server.name()),

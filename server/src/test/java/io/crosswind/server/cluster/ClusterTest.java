@@ -322,8 +322,11 @@ public class ClusterTest {
       gateway.setLoginCheck(_ -> {
         throw new QueryException(SqlState.INVALID_PASSWORD, "password authentication failed");
       });
-      gateway.watchGateway(() -> new GatewayActivity(Set.of("crm"), Map.of()));
-      cluster.getNode("n1").cluster().watchGateway(() -> new GatewayActivity(Set.of(), Map.of()));
+      gateway.watchGateway(() -> new GatewayActivity(Set.of("crm"), Map.of(), Set.of()));
+      cluster
+          .getNode("n1")
+          .cluster()
+          .watchGateway(() -> new GatewayActivity(Set.of(), Map.of(), Set.of()));
 
       awaitGateway(gateway, "n1");
     }
@@ -345,7 +348,7 @@ public class ClusterTest {
         rejectedCount.incrementAndGet();
         throw new QueryException(SqlState.INVALID_PASSWORD, "password authentication failed");
       });
-      rejected.watchGateway(() -> new GatewayActivity(Set.of("crm"), Map.of()));
+      rejected.watchGateway(() -> new GatewayActivity(Set.of("crm"), Map.of(), Set.of()));
       for (String node : List.of("n1", "n2")) {
         Cluster accepted = cluster.getNode(node).cluster();
         accepted.setLoginCheck(_ -> {
@@ -355,7 +358,7 @@ public class ClusterTest {
           // This outcome counts as accepted, but is checked again within a second, not a minute.
           throw new QueryException(SqlState.TOO_MANY_CONNECTIONS, "too many connections");
         });
-        accepted.watchGateway(() -> new GatewayActivity(Set.of(), Map.of()));
+        accepted.watchGateway(() -> new GatewayActivity(Set.of(), Map.of(), Set.of()));
       }
       await()
           .atMost(TIMEOUT)
@@ -389,7 +392,7 @@ public class ClusterTest {
           Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
           countAtFirstLogout.complete(startedCount.get());
         });
-        member.watchGateway(() -> new GatewayActivity(Set.of("crm"), Map.of()));
+        member.watchGateway(() -> new GatewayActivity(Set.of("crm"), Map.of(), Set.of()));
       }
 
       assertThat(countAtFirstLogout.join()).isEqualTo(1);
@@ -403,7 +406,8 @@ public class ClusterTest {
       Cluster gateway = cluster.getNode("n0").cluster();
       awaitGateway(gateway, "n0");
       var ageMillis = new AtomicLong(60_000);
-      gateway.watchGateway(() -> new GatewayActivity(Set.of(), Map.of("crm", ageMillis.get())));
+      gateway.watchGateway(
+          () -> new GatewayActivity(Set.of(), Map.of("crm", ageMillis.get()), Set.of()));
       var membership = (GossipMembership) gateway.getMembership();
       await()
           .atMost(TIMEOUT)
@@ -530,7 +534,7 @@ public class ClusterTest {
         new TestCluster(directory, TestConfigs.createConfig(directory, 3, SOURCES))) {
       Cluster gateway = cluster.getNode("n0").cluster();
       awaitGateway(gateway, "n0");
-      gateway.watchGateway(() -> new GatewayActivity(Set.of(), Map.of("crm", 60_000L)));
+      gateway.watchGateway(() -> new GatewayActivity(Set.of(), Map.of("crm", 60_000L), Set.of()));
       var membership = (GossipMembership) gateway.getMembership();
       await()
           .atMost(TIMEOUT)

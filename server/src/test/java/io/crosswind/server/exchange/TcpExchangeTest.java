@@ -8,7 +8,6 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Iterators;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
-import io.crosswind.server.IntermittentFailure;
 import io.crosswind.server.config.CertificateAuthority;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ConfigLoader;
@@ -281,7 +280,6 @@ class TcpExchangeTest {
   }
 
   @Test
-  @IntermittentFailure("control messages are not acknowledged, so their loss is not detected")
   void endsACallWhoseSmallResponseIsLostBeforeItsTimeout() throws IOException {
     ClusterConfig config = TestConfigs.createConfig(directory, 3, "sources: []");
     NodeConfig target = config.getNode("n2");
@@ -365,7 +363,6 @@ class TcpExchangeTest {
   }
 
   @Test
-  @IntermittentFailure("a relay acknowledges a message before it has forwarded it")
   void endsACallWhoseRelayStopsBeforeItsTimeout() throws IOException {
     ClusterConfig config = TestConfigs.createConfig(directory, 3, "sources: []");
     try (ConnectionProxy proxy = startResettingProxy(config.getNode("n2"))) {

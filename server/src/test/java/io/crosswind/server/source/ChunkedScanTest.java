@@ -169,7 +169,8 @@ class ChunkedScanTest {
         driver.openSession(
             config.listServers().getFirst(),
             config.security(),
-            new SourceDriver.Ownership(0, "other", Set.of("other"), 1),
+            new SourceDriver.Ownership(
+                0, "other", Set.of("other"), 1, SourceDriver.Mode.SOLE_GATEWAY, Set.of()),
             new ConnectionBudget.Settings(1, null),
             TestGateway.createSpoolFactory())) {
       return session

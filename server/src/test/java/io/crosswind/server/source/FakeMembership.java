@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** A membership in which one node, set by the test, is the gateway of every server. */
-public final class FakeMembership implements Membership {
+public class FakeMembership implements Membership {
   private final ClusterConfig config;
   private final String localNode;
   private final String gateway;

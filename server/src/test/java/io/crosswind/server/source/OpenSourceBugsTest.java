@@ -69,9 +69,6 @@ class OpenSourceBugsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the gateway closes its connections after 10 s without a response",
-      withExceptions = AssertionError.class)
   void statementSurvivesAServerThatRespondsLate() throws IOException {
     try (var proxy = new TestProxy(server.getPort(), Duration.ZERO);
         var gateway = new TestGateway(TestGateway.createConfig(directory, proxy.getPort(), 10), 1);

@@ -100,7 +100,7 @@ public record GossipElectionPolicy(GossipMembership membership) implements Elect
 
   @Override
   public boolean canAnswer(String node) {
-    return membership.isAlive(node);
+    return membership.isAlive(node) && !membership.isSuspected(node);
   }
 
   private boolean mayHaveNewerLog(

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,8 +32,8 @@ public final class GatewayAssigner {
   /** A server that always has long statements goes to its best gateway after this long. */
   private static final Duration MAX_MOVE_DELAY = Duration.ofMinutes(30);
 
-  /** How long a node that is shutting down waits for its work. */
-  private static final Duration MAX_DRAIN_DELAY = Duration.ofSeconds(20);
+  /** How long a move from a healthy gateway waits for the successor to log in. */
+  private static final Duration MAX_LOGIN_DELAY = Duration.ofSeconds(3);
 
   /** A reported age is up to this old when it arrives. */
   private static final Duration SNAPSHOT_AGE_TOLERANCE = Duration.ofMillis(300);
@@ -54,7 +55,14 @@ public final class GatewayAssigner {
       return;
     }
     List<GatewayPlanner.Candidate> candidates =
-        membership.listAvailableNodes().stream().map(this::createCandidate).toList();
+        membership.listAvailableNodes().stream()
+            .filter(node -> !membership.isImpaired(node.id()))
+            .map(node ->
+                createCandidate(
+                    membership,
+                    node,
+                    membership.hasBeenHealthyFor(node.id(), LeaderTasks.MIN_STABLE_UPTIME)))
+            .toList();
     drainStartNanos.keySet().removeIf(node -> !membership.isDraining(node));
     List<ServerConfig> servers = membership.getConfig().listServers();
     GatewayTable current = state.getGateways();
@@ -68,7 +76,10 @@ public final class GatewayAssigner {
     Set<String> busyServers =
         movingServers.stream()
             .filter(server ->
-                isBusy(server, Objects.requireNonNull(current.assignments().get(server)).node()))
+                mustStay(
+                    server,
+                    Objects.requireNonNull(current.assignments().get(server)).node(),
+                    Objects.requireNonNull(ideal.assignments().get(server)).node()))
             .collect(Collectors.toSet());
     GatewayTable next = GatewayPlanner.planGateways(current, servers, candidates, busyServers);
     if (next.version() != current.version()
@@ -82,14 +93,36 @@ public final class GatewayAssigner {
     }
   }
 
-  private GatewayPlanner.Candidate createCandidate(NodeConfig node) {
+  static GatewayPlanner.Candidate createCandidate(
+      GossipMembership membership, NodeConfig node, boolean isStable) {
     Optional<NodeStatus> status = membership.findStatus(node.id());
     return new GatewayPlanner.Candidate(
         node.id(),
         node.region(),
-        membership.hasBeenAliveFor(node.id(), LeaderTasks.MIN_STABLE_UPTIME),
+        isStable,
         status.map(NodeStatus::regionRttMillis).orElse(Map.of()),
-        status.map(known -> known.role().serverReachability()).orElse(Map.of()));
+        status.map(known -> known.role().serverReachability()).orElse(Map.of()),
+        status.map(known -> known.role().connectedServers()).orElse(Set.of()));
+  }
+
+  /**
+   * A move to a standby gateway ends no snapshot, so a suspicion suffices for it. Any other move
+   * can fail a query, and is not made on a suspicion.
+   */
+  private boolean mustStay(String server, String gateway, String successor) {
+    boolean isSuccessorConnected =
+        membership.allowsStandbyGateway(server) && membership.isConnected(successor, server);
+    if (!membership.isAlive(gateway) || membership.isDraining(gateway)) {
+      return !isSuccessorConnected && isBusy(server, gateway);
+    }
+    if (membership.isImpaired(gateway)) {
+      return !isSuccessorConnected;
+    }
+    long dueNanos = moveDueNanos.computeIfAbsent(server, _ -> System.nanoTime());
+    return isBusy(server, gateway)
+        || (membership.allowsStandbyGateway(server)
+            && !isSuccessorConnected
+            && System.nanoTime() - dueNanos < MAX_LOGIN_DELAY.toNanos());
   }
 
   /**
@@ -105,7 +138,8 @@ public final class GatewayAssigner {
               .findStatus(gateway)
               .filter(status -> status.role().isStopping() || !status.role().isDraining())
               .isPresent()
-          && nowNanos - drainNanos < MAX_DRAIN_DELAY.toNanos()
+          && nowNanos - drainNanos
+              < TimeUnit.MILLISECONDS.toNanos(membership.getConfig().limits().drainTimeoutMs())
           && membership
               .findSnapshotStartNanos(gateway, server)
               .filter(startNanos ->

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Chooses each server's gateway among the nodes of its region or, if none is available, those
@@ -15,6 +16,11 @@ import java.util.TreeMap;
  */
 final class GatewayPlanner {
   private static final int RTT_TOLERANCE_MILLIS = 10;
+
+  /** A region with more servers is not served over one link if others are nearly as short. */
+  private static final int MAX_SINGLE_LINK_SERVER_COUNT = 4;
+
+  private static final double MAX_SPREAD_RTT_RATIO = 1.5;
   private static final int UNKNOWN_RTT_MILLIS = 1_000_000;
 
   /**
@@ -22,13 +28,19 @@ final class GatewayPlanner {
    *
    * @param isStable whether it has been up for long enough to take servers from a live gateway
    * @param serverReachability see {@code NodeStatus.Role}
+   * @param connectedServers see {@code NodeStatus.Role}
    */
   record Candidate(
       String node,
       String region,
       boolean isStable,
       Map<String, Integer> regionRttMillis,
-      Map<String, Boolean> serverReachability) {
+      Map<String, Boolean> serverReachability,
+      Set<String> connectedServers) {
+    Candidate withoutConnections() {
+      return new Candidate(node, region, isStable, regionRttMillis, serverReachability, Set.of());
+    }
+
     int getDistanceMillis(String serverRegion) {
       return region.equals(serverRegion)
           ? -RTT_TOLERANCE_MILLIS - 1
@@ -57,6 +69,9 @@ final class GatewayPlanner {
         .assignments()
         .values()
         .forEach(assignment -> serverCounts.merge(assignment.node(), 1, Integer::sum));
+    Map<String, Long> regionServerCounts =
+        servers.stream()
+            .collect(Collectors.groupingBy(ServerConfig::region, Collectors.counting()));
     Map<String, GatewayTable.Assignment> assignments = new TreeMap<>();
     for (ServerConfig server : servers) {
       GatewayTable.Assignment assignment = current.assignments().get(server.name());
@@ -67,7 +82,13 @@ final class GatewayPlanner {
       String node =
           busyServers.contains(server.name()) && !isCutOff
               ? oldNode
-              : chooseNode(server.region(), oldNode, connected, serverCounts);
+              : chooseNode(
+                  server.region(),
+                  regionServerCounts.getOrDefault(server.region(), 0L)
+                      > MAX_SINGLE_LINK_SERVER_COUNT,
+                  oldNode,
+                  preferStandbys(server.name(), oldNode, connected),
+                  serverCounts);
       serverCounts.merge(node, 1, Integer::sum);
       assignments.put(
           server.name(),
@@ -78,6 +99,56 @@ final class GatewayPlanner {
     return assignments.equals(current.assignments())
         ? current
         : new GatewayTable(current.version() + 1, assignments);
+  }
+
+  /**
+   * Returns each server's next gateway: the node to which it is about to move, or else the one that
+   * would replace its gateway. A server has none if its gateway is the only candidate.
+   */
+  static Map<String, String> planStandbys(
+      GatewayTable current, List<ServerConfig> servers, List<Candidate> candidates) {
+    // The choice must not depend on its own effect, or a standby would never give way.
+    List<Candidate> unconnected = candidates.stream().map(Candidate::withoutConnections).toList();
+    Map<String, String> standbys = new HashMap<>();
+    GatewayTable ideal = planGateways(current, servers, unconnected, Set.of());
+    Map<String, GatewayTable> tablesByFailedNode = new HashMap<>();
+    current
+        .assignments()
+        .forEach((server, assignment) -> {
+          String gateway = assignment.node();
+          GatewayTable.Assignment next = ideal.assignments().get(server);
+          if (assignment.equals(next)) {
+            next =
+                tablesByFailedNode
+                    .computeIfAbsent(
+                        gateway,
+                        _ ->
+                            planGateways(
+                                current,
+                                servers,
+                                unconnected.stream()
+                                    .filter(each -> !each.node().equals(gateway))
+                                    .toList(),
+                                Set.of()))
+                    .assignments()
+                    .get(server);
+          }
+          if (next != null && !next.node().equals(gateway)) {
+            standbys.put(server, next.node());
+          }
+        });
+    return standbys;
+  }
+
+  /** A server that has lost its gateway goes to a node that is logged in already. */
+  private static List<Candidate> preferStandbys(
+      String server, String oldNode, List<Candidate> candidates) {
+    if (containsNode(candidates, oldNode)) {
+      return candidates;
+    }
+    List<Candidate> standbys =
+        candidates.stream().filter(each -> each.connectedServers().contains(server)).toList();
+    return standbys.isEmpty() ? candidates : standbys;
   }
 
   /**
@@ -111,6 +182,7 @@ final class GatewayPlanner {
 
   private static String chooseNode(
       String region,
+      boolean shouldSpread,
       String oldNode,
       List<Candidate> candidates,
       Map<String, Integer> serverCounts) {
@@ -125,9 +197,12 @@ final class GatewayPlanner {
             .mapToInt(candidate -> candidate.getDistanceMillis(region))
             .min()
             .orElseThrow();
+    double maxDistanceMillis =
+        Math.max(
+            minDistanceMillis + RTT_TOLERANCE_MILLIS,
+            shouldSpread ? minDistanceMillis * MAX_SPREAD_RTT_RATIO : minDistanceMillis);
     return eligible.stream()
-        .filter(candidate ->
-            candidate.getDistanceMillis(region) <= minDistanceMillis + RTT_TOLERANCE_MILLIS)
+        .filter(candidate -> candidate.getDistanceMillis(region) <= maxDistanceMillis)
         .map(Candidate::node)
         .min(
             Comparator.<String>comparingInt(node -> serverCounts.getOrDefault(node, 0))

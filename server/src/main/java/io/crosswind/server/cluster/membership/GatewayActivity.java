@@ -8,6 +8,9 @@ import java.util.Set;
  *
  * @param unresponsiveServers the node's servers that have stopped answering it
  * @param snapshotAgeMillis the age of the oldest open snapshot of each server that has one
+ * @param connectedServers see {@link NodeStatus.Role}
  */
 public record GatewayActivity(
-    Set<String> unresponsiveServers, Map<String, Long> snapshotAgeMillis) {}
+    Set<String> unresponsiveServers,
+    Map<String, Long> snapshotAgeMillis,
+    Set<String> connectedServers) {}

@@ -1,5 +1,7 @@
 package io.crosswind.server.cluster.membership;
 
+import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.server.cluster.raft.ElectionPolicy;
 import io.crosswind.server.cluster.raft.LogPosition;
 import io.crosswind.server.cluster.raft.RaftVoter;
@@ -7,8 +9,10 @@ import io.crosswind.server.cluster.view.ViewTable;
 import io.crosswind.server.concurrent.SerialExecutors;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
+import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.exchange.TcpExchange;
+import io.crosswind.server.scheduling.ConnectionBudget;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +41,9 @@ public final class GossipMembership implements Membership {
   /** Repeats a status that a broken connection may have lost. */
   private static final long UNCHANGED_STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private static final Duration RECONNECTION_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration RECONNECTION_POLL_INTERVAL = Duration.ofMillis(25);
+
   private record FetchGateways() implements Exchange.UrgentRequest {}
 
   private record FetchViews() {}
@@ -48,6 +56,8 @@ public final class GossipMembership implements Membership {
   private final String localNode;
   private final TcpExchange exchange;
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+  private final Map<String, Long> recoveryNanos = new ConcurrentHashMap<>();
+  private Set<String> impairedNodes = Set.of();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final Map<Long, LogPosition> committedPositions = new ConcurrentHashMap<>();
   private final GossipedTable<GatewayTable> gateways;
@@ -58,6 +68,8 @@ public final class GossipMembership implements Membership {
   private final Executor listenerExecutor =
       SerialExecutors.createExecutor("membership-listeners", 1);
   private volatile ClusterConfig config;
+  private volatile Set<String> standbyEligibleServers;
+  private volatile Set<String> standbyServers = Set.of();
   private volatile long logId;
   private volatile long lastLeaderLogId;
   private volatile BooleanSupplier isLogComplete = () -> true;
@@ -73,6 +85,7 @@ public final class GossipMembership implements Membership {
 
   public GossipMembership(ClusterConfig config, String localNode, TcpExchange exchange) {
     this.config = config;
+    standbyEligibleServers = listStandbyEligibleServers(config);
     this.localNode = localNode;
     this.exchange = exchange;
     exchange.registerHandler(NodeStatus.class, this::receiveStatus);
@@ -111,6 +124,29 @@ public final class GossipMembership implements Membership {
   @Override
   public boolean isAlive(String node) {
     return node.equals(localNode) || findStatus(node).isPresent();
+  }
+
+  @Override
+  public boolean isSuspected(String node) {
+    return exchange.getVerdict().suspectedNodes().contains(node);
+  }
+
+  @Override
+  public boolean isImpaired(String node) {
+    return isSuspected(node) || exchange.getVerdict().slowNodes().contains(node);
+  }
+
+  /** Returns whether this node has just resumed from a pause, so that its view is outdated. */
+  public boolean isResuming() {
+    return exchange.isResuming(this::isAlive);
+  }
+
+  @Override
+  public void awaitReconnection() {
+    long startNanos = System.nanoTime();
+    while (isResuming() && System.nanoTime() - startNanos < RECONNECTION_TIMEOUT.toNanos()) {
+      Uninterruptibles.sleepUninterruptibly(RECONNECTION_POLL_INTERVAL);
+    }
   }
 
   @Override
@@ -161,6 +197,55 @@ public final class GossipMembership implements Membership {
     return findAssignment(server).map(GatewayTable.Assignment::node).filter(this::isAlive);
   }
 
+  /** A replica needs no standby gateway, because queries can move to its primary. */
+  private static Set<String> listStandbyEligibleServers(ClusterConfig config) {
+    return config.listServers().stream()
+        .collect(Collectors.groupingBy(ServerConfig::formatEndpoint))
+        .values()
+        .stream()
+        .filter(servers -> servers.size() == 1 && config.nodes().size() > 1)
+        .map(List::getFirst)
+        .filter(server ->
+            !server.isReplica()
+                && new ConnectionBudget.Settings(1, server.maxConnections()).allowsStandby())
+        .map(ServerConfig::name)
+        .collect(Collectors.toSet());
+  }
+
+  @Override
+  public boolean allowsStandbyGateway(String server) {
+    return standbyEligibleServers.contains(server);
+  }
+
+  @Override
+  public boolean isStandbyGateway(String server) {
+    return standbyServers.contains(server);
+  }
+
+  public void setStandbyServers(Set<String> servers) {
+    if (!servers.equals(standbyServers)) {
+      standbyServers = servers;
+      scheduleNotification();
+    }
+  }
+
+  /** Returns whether {@code node} had a responsive session with {@code server} when last heard. */
+  public boolean isConnected(String node, String server) {
+    Peer peer = peers.get(node);
+    return peer != null && peer.status().role().connectedServers().contains(server);
+  }
+
+  /** A node that knows no leader may be cut off itself, and so counts every node as alive. */
+  @Override
+  public boolean mayUseSession(String node, String server) {
+    return isConnected(node, server)
+        && (isAlive(node)
+            || findLeader().isEmpty()
+            || findSnapshotStartNanos(node, server)
+                .filter(startNanos -> isWorthWaitingFor(node, startNanos))
+                .isPresent());
+  }
+
   @Override
   public long getGatewayEpoch(String server) {
     return findAssignment(server).map(GatewayTable.Assignment::epoch).orElse(0L);
@@ -181,6 +266,7 @@ public final class GossipMembership implements Membership {
   }
 
   public void updateConfig(ClusterConfig newConfig) {
+    standbyEligibleServers = listStandbyEligibleServers(newConfig);
     config = newConfig;
     notifyListeners();
   }
@@ -273,6 +359,14 @@ public final class GossipMembership implements Membership {
         && System.nanoTime() - peer.sinceNanos() >= duration.toNanos();
   }
 
+  /** Returns whether {@code node} has been alive and unimpaired for {@code duration}. */
+  public boolean hasBeenHealthyFor(String node, Duration duration) {
+    Long recoveredNanos = recoveryNanos.get(node);
+    return hasBeenAliveFor(node, duration)
+        && !isImpaired(node)
+        && (recoveredNanos == null || System.nanoTime() - recoveredNanos >= duration.toNanos());
+  }
+
   /** Returns whether every node has been heard, or has had the time to be heard. */
   public boolean isViewComplete(Duration startupTimeout) {
     return listStatuses().size() == listNodes().size()
@@ -317,11 +411,23 @@ public final class GossipMembership implements Membership {
     return leaderLogId != 0 && leaderLogId == lastLeaderLogId;
   }
 
-  /** Includes a leader that {@code raft} follows before it has committed and claimed its role. */
+  /**
+   * Includes a leader that {@code raft} follows before it has committed and claimed its role.
+   * Excludes an impaired one, so that the voters replace it.
+   */
   public Optional<Long> findLeaderTerm(RaftVoter.State raft) {
-    return raft.followedLeader() != null && isVoterRunning(raft.followedLeader())
+    return raft.followedLeader() != null
+            && isVoterRunning(raft.followedLeader())
+            && !isReplaceable(raft.followedLeader())
         ? Optional.of(raft.term())
-        : findLeader().map(this::getLeaderTerm);
+        : findLeader().filter(leader -> !isReplaceable(leader)).map(this::getLeaderTerm);
+  }
+
+  /**
+   * A slow leader may never find the moment to hand over, so the other voters do not wait for it.
+   */
+  private boolean isReplaceable(String leader) {
+    return !leader.equals(localNode) && isImpaired(leader);
   }
 
   /** A live node's Raft server stops on a full disk, and has not yet started after a restart. */
@@ -430,7 +536,8 @@ public final class GossipMembership implements Membership {
             usersOverLogBudget,
             findLeaderTerm(raft).isPresent() ? null : raft.lastPosition(),
             servers.reachability(),
-            raft.voterChangeCount());
+            raft.voterChangeCount(),
+            servers.connectedServers());
     recordCommit(raft.committedPosition());
     boolean isChanged =
         findStatus(localNode).filter(status -> status.role().equals(role)).isEmpty();
@@ -506,7 +613,21 @@ public final class GossipMembership implements Membership {
     }
   }
 
+  private void recordImpairments() {
+    Set<String> nodes =
+        Sets.union(exchange.getVerdict().suspectedNodes(), exchange.getVerdict().slowNodes());
+    for (String node : Sets.difference(nodes, impairedNodes)) {
+      if (isAlive(node)) {
+        LOGGER.info("node {} is {}", node, isSuspected(node) ? "suspected" : "slow");
+      }
+    }
+    Sets.difference(impairedNodes, nodes)
+        .forEach(node -> recoveryNanos.put(node, System.nanoTime()));
+    impairedNodes = nodes;
+  }
+
   private void handleReachabilityChange() {
+    recordImpairments();
     peers.forEach((node, peer) -> {
       if (peer.isUp() && !exchange.isReachable(node)) {
         LOGGER.warn("node {} is down", node);

@@ -4,7 +4,7 @@ import io.crosswind.server.config.NodeConfig;
 import java.util.List;
 import java.util.Optional;
 
-/** This node's view of the cluster. No method blocks. */
+/** This node's view of the cluster. No method blocks unless it says so. */
 public interface Membership {
   String getLocalNode();
 
@@ -12,6 +12,22 @@ public interface Membership {
   long getIncarnation(String node);
 
   boolean isAlive(String node);
+
+  /**
+   * Returns whether all nodes miss the heartbeats of {@code node}, which may still count as alive.
+   * This can be wrong, so no query may fail because of it.
+   */
+  default boolean isSuspected(String node) {
+    return false;
+  }
+
+  /** Returns whether {@code node} is suspected, or much slower than most: it gets no roles. */
+  default boolean isImpaired(String node) {
+    return false;
+  }
+
+  /** Blocks for a few seconds at most, while this node reconnects after a pause of its process. */
+  default void awaitReconnection() {}
 
   /**
    * Returns whether {@code node} is down but may only be paused, and waiting a little longer costs
@@ -27,7 +43,7 @@ public interface Membership {
    */
   boolean isDraining(String node);
 
-  /** Checks the disk now, after an I/O error. Unlike the other methods, this blocks. */
+  /** Checks the disk now, after an I/O error. Blocks. */
   default void checkDisk() {}
 
   /** Returns whether this node cannot write to its data directory. */
@@ -44,6 +60,21 @@ public interface Membership {
 
   /** Returns the gateway of a primary or replica; empty while it has no live one. */
   Optional<String> findGateway(String server);
+
+  /** Returns whether the configuration lets a second node stay logged in to {@code server}. */
+  default boolean allowsStandbyGateway(String server) {
+    return false;
+  }
+
+  /** Returns whether this node should stay logged in to {@code server}, to replace its gateway. */
+  default boolean isStandbyGateway(String server) {
+    return false;
+  }
+
+  /** Returns whether fencing the session of {@code node} with {@code server} could fail a query. */
+  default boolean mayUseSession(String node, String server) {
+    return false;
+  }
 
   /**
    * Returns the ID of the cluster's query log. It is 0 only while no gateway is known. A positive
@@ -69,6 +100,9 @@ public interface Membership {
   /** Returns the recent minimum round trip; Integer.MAX_VALUE if the direct link is down. */
   int getRttMillis(String node);
 
-  /** {@code listener} runs after liveness, draining or a gateway changes, and must not block. */
+  /**
+   * {@code listener} runs after liveness, impairment, draining or a gateway changes, and must not
+   * block.
+   */
   void addListener(Runnable listener);
 }

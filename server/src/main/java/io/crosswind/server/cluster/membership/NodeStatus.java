@@ -51,6 +51,8 @@ public record NodeStatus(
    * @param leaderlessLastPosition the last entry of the node's log if it knows no leader, else null
    * @param serverReachability whether the node can connect to each server that some node cannot
    * @param voterChangeCount see {@link RaftVoter.State}
+   * @param connectedServers the servers with which the node has a responsive session, as their
+   *     gateway, their standby gateway, or to finish queries
    */
   public record Role(
       boolean isDraining,
@@ -66,5 +68,6 @@ public record NodeStatus(
       Set<String> usersOverLogBudget,
       @Nullable LogPosition leaderlessLastPosition,
       Map<String, Boolean> serverReachability,
-      int voterChangeCount) {}
+      int voterChangeCount,
+      Set<String> connectedServers) {}
 }

@@ -42,7 +42,10 @@ public final class ServerChecker {
   }
 
   /** See {@link NodeStatus}. */
-  public record Findings(Map<String, Boolean> reachability, Map<String, Long> snapshotAgeMillis) {}
+  public record Findings(
+      Map<String, Boolean> reachability,
+      Map<String, Long> snapshotAgeMillis,
+      Set<String> connectedServers) {}
 
   private final GossipMembership membership;
   private final Runnable onChange;
@@ -55,6 +58,7 @@ public final class ServerChecker {
 
   private volatile Consumer<ServerConfig> loginCheck = _ -> {};
   private volatile Map<String, Long> snapshotAgeMillis = Map.of();
+  private volatile Set<String> connectedServers = Set.of();
 
   public ServerChecker(GossipMembership membership, Runnable onChange) {
     this.onChange = onChange;
@@ -66,12 +70,16 @@ public final class ServerChecker {
   }
 
   public Findings getFindings() {
-    return new Findings(Map.copyOf(reachability), snapshotAgeMillis);
+    return new Findings(Map.copyOf(reachability), snapshotAgeMillis, connectedServers);
   }
 
   /** Called often, by one thread. */
   public void checkServers(GatewayActivity activity) {
     snapshotAgeMillis = activity.snapshotAgeMillis();
+    if (!connectedServers.equals(activity.connectedServers())) {
+      connectedServers = activity.connectedServers();
+      onChange.run();
+    }
     for (ServerConfig server : membership.getConfig().listServers()) {
       String previousRole = rolesByServer.put(server.name(), server.url().user());
       if (previousRole != null && !previousRole.equals(server.url().user())) {

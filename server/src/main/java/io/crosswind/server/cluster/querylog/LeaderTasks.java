@@ -111,17 +111,17 @@ public final class LeaderTasks {
 
   public void moveLeadership(Set<String> activeVoters) throws IOException {
     String localNode = membership.getLocalNode();
-    boolean isDraining = membership.isDraining(localNode);
-    if (!isDraining && System.nanoTime() < nextTransferNanos) {
+    boolean mustResign = membership.isDraining(localNode) || membership.isImpaired(localNode);
+    if (!mustResign && System.nanoTime() < nextTransferNanos) {
       return;
     }
     Map<String, Map<String, Integer>> rttMillis = new HashMap<>();
     for (NodeConfig node : membership.listAvailableNodes()) {
       boolean isReady =
           node.id().equals(localNode)
-              || isDraining
-              || membership.hasBeenAliveFor(node.id(), MIN_STABLE_UPTIME);
-      if (isReady && activeVoters.contains(node.id())) {
+              || mustResign
+              || membership.hasBeenHealthyFor(node.id(), MIN_STABLE_UPTIME);
+      if (isReady && !membership.isImpaired(node.id()) && activeVoters.contains(node.id())) {
         membership
             .findStatus(node.id())
             .filter(status -> status.role().hasLog() && voter.isFollowerCurrent(node.id()))
@@ -137,7 +137,7 @@ public final class LeaderTasks {
     }
     // A transfer suspends saves for a few round trips, so a brief advantage does not justify one.
     boolean isLasting = System.nanoTime() - preferredSinceNanos >= MIN_ADVANTAGE_DURATION.toNanos();
-    if (better.isPresent() && (isLasting || isDraining)) {
+    if (better.isPresent() && (isLasting || mustResign)) {
       preferredLeader = Optional.empty();
       nextTransferNanos = System.nanoTime() + MIN_TRANSFER_INTERVAL.toNanos();
       LOGGER.info("transferring the query log's leadership to node {}", better.get());

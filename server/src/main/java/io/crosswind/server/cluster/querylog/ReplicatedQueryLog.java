@@ -47,6 +47,10 @@ public final class ReplicatedQueryLog implements QueryLog {
   private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(15);
   private static final String TRANSACTION_RESOLUTION_UNKNOWN = "08007";
   private static final Duration LEADER_CHECK_INTERVAL = Duration.ofMillis(250);
+
+  /** Applies once the leader misses a heartbeat, so that a call follows an election promptly. */
+  private static final Duration ELECTION_CHECK_INTERVAL = Duration.ofMillis(25);
+
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(100);
 
@@ -322,14 +326,18 @@ public final class ReplicatedQueryLog implements QueryLog {
         });
   }
 
-  /** Stays true during an election, while a majority of voters is alive. */
+  /**
+   * Stays true during an election, while a majority of voters is alive, and while this node
+   * reconnects after a pause.
+   */
   @Override
   public boolean hasQuorum() {
     observeLeader();
     Set<String> voters = activeVoters;
+    boolean hasMajority = voters.stream().filter(membership::isAlive).count() > voters.size() / 2;
     return !isClosed
-        && voters.stream().filter(membership::isAlive).count() > voters.size() / 2
-        && System.nanoTime() - leaderSeenNanos < ELECTION_GRACE.toNanos();
+        && ((hasMajority && System.nanoTime() - leaderSeenNanos < ELECTION_GRACE.toNanos())
+            || (!voters.isEmpty() && membership.isResuming()));
   }
 
   @Override
@@ -598,8 +606,11 @@ public final class ReplicatedQueryLog implements QueryLog {
       CompletableFuture<Object> answer, Optional<String> leader, Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     do {
-      new CancellationToken()
-          .await(Timeouts.completeOnTimeout(answer.copy(), false, LEADER_CHECK_INTERVAL));
+      Duration interval =
+          leader.filter(exchange::isLinkSilent).isPresent()
+              ? ELECTION_CHECK_INTERVAL
+              : LEADER_CHECK_INTERVAL;
+      new CancellationToken().await(Timeouts.completeOnTimeout(answer.copy(), false, interval));
     } while (!answer.isDone()
         && membership.findLeader().equals(leader)
         && System.nanoTime() - deadlineNanos < 0);

@@ -299,6 +299,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
   }
 
   private void checkAvailability() {
+    services.membership().awaitReconnection();
     findUnavailabilityReason()
         .ifPresent(reason -> {
           throw countRefusal(

@@ -31,12 +31,18 @@ final class FailureRecovery {
       QueryError.of(
           SqlState.SERIALIZATION_FAILURE, "the plan's assumption failed; run the query again");
 
+  /**
+   * How often an execution leaves a suspected node, so that suspicions cannot use up its retries.
+   */
+  private static final int MAX_REPLACEMENT_COUNT = 2;
+
   private final PlannedQuery query;
   private final StageGraph graph;
   private final RunningPlan runningPlan;
   private final Dispatcher dispatcher;
   private final RetryBudget retryBudget;
   private final CoordinatorServices services;
+  private int replacementCount;
   private boolean hasLostNode;
   private boolean hasFailedWithoutQuorum;
 
@@ -101,6 +107,17 @@ final class FailureRecovery {
 
   void checkWorkers() {
     dispatcher.checkWorkers().forEach(node -> handleNodeLoss(node, "failed or is unreachable"));
+    // Until a row has left, a retry is always possible, so a wrong suspicion costs only time.
+    if (!runningPlan.hasFixedShape()
+        && replacementCount < MAX_REPLACEMENT_COUNT
+        && !retryBudget.isExhausted()) {
+      for (String node : dispatcher.listReplaceableWorkers()) {
+        if (graph.isNodeNeeded(node)) {
+          replacementCount++;
+          handleNodeLoss(node, "has missed its heartbeats");
+        }
+      }
+    }
   }
 
   /**
@@ -257,6 +274,7 @@ final class FailureRecovery {
     }
     if (error.kind() != QueryError.Kind.TRANSIENT
         && !isAwaitingGatewayFailover(error)
+        && !(error.sqlState().equals(SqlState.UNABLE_TO_CONNECT) && retryBudget.hasWorkAtStake())
         && !canAvoidServer(entry.stage.site(), error)
         && !canAvoidOutdatedReplica(entry.stage.site(), error)) {
       if (error.kind() == QueryError.Kind.SCHEMA_CHANGED

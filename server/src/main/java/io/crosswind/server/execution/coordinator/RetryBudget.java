@@ -14,7 +14,8 @@ import java.util.function.Supplier;
 /**
  * Limits how often and for how long one query is retried. Failures that are far apart count as
  * separate incidents, so that a long query survives several. No gateway can be replaced without a
- * quorum, so an incident's time starts again when the quorum returns.
+ * quorum, so an incident's time starts again when the quorum returns. An incident may last as long
+ * as the work that giving up would discard.
  */
 final class RetryBudget {
   private static final long MAX_INCIDENT_NANOS = Duration.ofSeconds(20).toNanos();
@@ -22,6 +23,10 @@ final class RetryBudget {
   /** A retry that has run for this long has succeeded, and the next failure is a new incident. */
   private static final long RECOVERY_NANOS = Duration.ofSeconds(4).toNanos();
 
+  /** A shorter time before a failure may be the wait for that failure's detection, and no work. */
+  private static final long MIN_WORK_NANOS = Duration.ofSeconds(15).toNanos();
+
+  private static final long MAX_EXTENDED_INCIDENT_NANOS = Duration.ofMinutes(5).toNanos();
   private static final long FIRST_DELAY_NANOS = Duration.ofMillis(50).toNanos();
   private static final long MAX_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int MAX_INCIDENT_COUNT = 10;
@@ -33,16 +38,26 @@ final class RetryBudget {
   private long incidentStartNanos;
   private long lastRetryNanos;
   private long delayNanos;
+  private long workNanos;
 
   RetryBudget(LongSupplier nanoClock, BooleanSupplier hasQuorum) {
     this.hasQuorum = hasQuorum;
     this.nanoClock = nanoClock;
+    lastRetryNanos = nanoClock.getAsLong();
   }
 
   synchronized boolean isExhausted() {
     return hasRecovered()
         ? incidentCount >= MAX_INCIDENT_COUNT
-        : lastRetryNanos - incidentStartNanos > MAX_INCIDENT_NANOS;
+        : lastRetryNanos - incidentStartNanos
+            > Math.clamp(workNanos, MAX_INCIDENT_NANOS, MAX_EXTENDED_INCIDENT_NANOS);
+  }
+
+  /**
+   * Returns whether the query has run long enough to wait for a source that is known to be down.
+   */
+  synchronized boolean hasWorkAtStake() {
+    return workNanos > 0 || nanoClock.getAsLong() - lastRetryNanos >= MIN_WORK_NANOS;
   }
 
   /**
@@ -87,6 +102,9 @@ final class RetryBudget {
   synchronized boolean tryStartRetry() {
     long nowNanos = nanoClock.getAsLong();
     if (hasRecovered()) {
+      if (nowNanos - lastRetryNanos >= MIN_WORK_NANOS) {
+        workNanos += nowNanos - lastRetryNanos;
+      }
       incidentCount++;
       incidentStartNanos = nowNanos;
       delayNanos = 0;

@@ -135,7 +135,8 @@ public final class Worker implements AutoCloseable {
             .filter(server -> !server.isReachable())
             .map(ServerActivity::server)
             .collect(Collectors.toSet()),
-        ageMillisByServer);
+        ageMillisByServer,
+        services.gateway().listConnectedServers());
   }
 
   public SiteStalls getStalls() {

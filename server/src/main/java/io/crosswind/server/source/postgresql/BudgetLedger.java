@@ -5,11 +5,13 @@ import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.scheduling.ConnectionBudget;
 import io.crosswind.server.scheduling.ConnectionBudget.Claim;
+import io.crosswind.server.source.SourceDriver.Mode;
+import io.crosswind.server.source.SourceDriver.Ownership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Exchanges claims on a server's connection budget through the server itself. A session publishes
@@ -35,7 +37,8 @@ final class BudgetLedger {
           CASE WHEN count(*) OVER () > 1 AND min(usesysid) OVER () = max(usesysid) OVER () THEN (
             SELECT 2 * rolconnlimit::bigint FROM pg_roles
             WHERE rolname = session_user AND rolconnlimit >= 0 AND NOT rolsuper) END),
-        sign(pid - pg_backend_pid()), split_part(application_name, ' ', 4)
+        sign(pid - pg_backend_pid()), split_part(application_name, ' ', 4),
+        (application_name ~ $2)::int::bigint
       FROM pg_stat_get_activity(NULL)
       WHERE pid = pg_backend_pid() OR application_name ~ $1\
       """;
@@ -43,41 +46,71 @@ final class BudgetLedger {
   /**
    * @param serverMaxConnections see {@link io.crosswind.server.scheduling.ConnectionBudget}
    * @param rank how many sessions precede this one: admitted ones first, then by process ID
+   * @param siblingCount the connections that other nodes have reserved for this session's source.
+   *     Their claims are not among {@code otherClaims}.
    */
-  record Reading(int serverMaxConnections, List<Claim> otherClaims, int rank) {}
+  record Reading(int serverMaxConnections, List<Claim> otherClaims, int rank, int siblingCount) {}
 
   private final ControlConnection control;
   private final Fence fence;
   private final String clusterTag;
-  private @Nullable Claim publishedClaim;
+  private String publishedName = "";
+  private Fencing lastFencing;
+
+  private record Fencing(long epoch, Set<String> protectedNodeKeys) {}
 
   BudgetLedger(ControlConnection control, Fence fence, long clusterId) {
     this.control = control;
     this.fence = fence;
+    Ownership ownership = fence.getOwnership();
+    lastFencing =
+        new Fencing(
+            ownership.mode() == Mode.STANDBY ? 0 : ownership.epoch(),
+            ownership.protectedNodeKeys());
     clusterTag = Hashing.murmur3_32_fixed().hashLong(clusterId).toString();
+  }
+
+  Mode getMode() {
+    return fence.getOwnership().mode();
+  }
+
+  /**
+   * Fences the nodes whose protection has ended, which releases their claims. Does not wait.
+   *
+   * @param hasRoomForSiblings false if the budget cannot serve even protected sessions
+   */
+  void fenceSiblings(boolean hasRoomForSiblings) {
+    Ownership ownership = fence.getOwnership();
+    var fencing =
+        new Fencing(
+            ownership.epoch(), hasRoomForSiblings ? ownership.protectedNodeKeys() : Set.of());
+    if (ownership.mode() != Mode.STANDBY && !fencing.equals(lastFencing)) {
+      lastFencing = fencing;
+      var _ = control.submitCommand(fence.createFencingCommand(fencing.protectedNodeKeys()));
+    }
   }
 
   /** Publishes {@code claim} and reads the others, in one round trip. */
   CompletableFuture<Reading> exchangeClaims(Claim claim) {
-    if (!claim.equals(publishedClaim)) {
-      publishedClaim = claim;
-      String entry =
-          "%s:%d:%d:%d"
-              .formatted(
-                  clusterTag,
-                  claim.reservedCount(),
-                  claim.demandCount(),
-                  Objects.requireNonNullElse(claim.maxConnections(), 0));
+    String name =
+        fence.formatControlName(
+            "%s:%d:%d:%d"
+                .formatted(
+                    clusterTag,
+                    claim.reservedCount(),
+                    claim.demandCount(),
+                    Objects.requireNonNullElse(claim.maxConnections(), 0)));
+    if (!name.equals(publishedName)) {
+      publishedName = name;
       // A failure closes the session, and so fails the next command too.
-      var _ =
-          control.submitSetting(
-              Command.of(PUBLISH_SQL, fence.formatControlName(entry)).withCaching());
+      var _ = control.submitSetting(Command.of(PUBLISH_SQL, name).withCaching());
     }
     return control
         .submitCommand(
             Command.of(
                     READ_SQL,
-                    "^crosswind [0-9a-f]+ [0-9]+ %s(:[0-9]{1,5}){3} control$".formatted(clusterTag))
+                    "^crosswind [0-9a-f]+ [0-9]+ %s(:[0-9]{1,5}){3} control$".formatted(clusterTag),
+                    fence.formatSiblingRegex())
                 .withCaching())
         .thenApply(result -> parseReading(result, claim.isAdmitted()));
   }
@@ -85,16 +118,20 @@ final class BudgetLedger {
   private static Reading parseReading(CommandResult result, boolean isAdmitted) {
     List<Claim> otherClaims = new ArrayList<>();
     int rank = 0;
+    int siblingCount = 0;
     for (CommandResult.Row row : result.getRows()) {
       double order = row.getDouble(1);
-      if (order != 0) {
+      if (row.getLong(3) != 0) {
+        siblingCount += parseClaim(row.getString(2)).reservedCount();
+      } else if (order != 0) {
         Claim claim = parseClaim(row.getString(2));
         otherClaims.add(claim);
         boolean precedes = claim.isAdmitted() == isAdmitted ? order < 0 : claim.isAdmitted();
         rank += precedes ? 1 : 0;
       }
     }
-    return new Reading(Math.toIntExact(result.getFirstRow().getLong(0)), otherClaims, rank);
+    return new Reading(
+        Math.toIntExact(result.getFirstRow().getLong(0)), otherClaims, rank, siblingCount);
   }
 
   private static Claim parseClaim(String entry) {

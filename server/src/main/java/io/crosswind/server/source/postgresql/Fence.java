@@ -13,6 +13,8 @@ import io.crosswind.server.source.SourceDriver;
 import io.crosswind.server.source.SourceErrors;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -23,6 +25,9 @@ import java.util.stream.Collectors;
  * cluster and an epoch up to its own, which a role may do to its own sessions. A gateway that sees
  * a control session with a higher epoch stays disconnected. The sessions of a previous role are
  * terminated by a watchdog statement of their own.
+ *
+ * <p>A gateway leaves the sessions of protected nodes open, and fences them when their protection
+ * ends. A session that begins as a standby has epoch 0 until its promotion. Thread-safe.
  */
 final class Fence {
   private static final String CLAIM_SQL =
@@ -30,11 +35,15 @@ final class Fence {
       WITH other AS MATERIALIZED (
         SELECT pid, split_part(application_name, ' ', 3)::bigint AS epoch,
                application_name ~ '^(\\S+ ){3}([0-9a-f:]+ )?control$' AS is_control,
-               usename = session_user AS has_same_role
+               usename = session_user AS has_same_role,
+               application_name ~ ('^' || $3) AS is_target
         FROM pg_stat_activity
-        WHERE application_name ~ ('^' || $1 || '[0-9]{1,18} ') AND pid <> pg_backend_pid())
-      SELECT max(epoch) FILTER (WHERE has_same_role AND is_control AND epoch > $2::bigint),
-             count(CASE WHEN has_same_role AND epoch <= $2::bigint THEN pg_terminate_backend(pid)
+        WHERE application_name ~ ('^' || $1 || '[0-9]{1,18} ') AND pid <> pg_backend_pid()),
+      successor AS MATERIALIZED (
+        SELECT max(epoch) AS epoch FROM other WHERE has_same_role AND is_control AND epoch > $2::bigint)
+      SELECT (SELECT epoch FROM successor),
+             count(CASE WHEN NOT is_target OR (SELECT epoch FROM successor) IS NOT NULL THEN NULL
+                        WHEN has_same_role AND epoch <= $2::bigint THEN pg_terminate_backend(pid)
                         WHEN epoch < $2::bigint THEN false END)
       FROM other\
       """;
@@ -77,17 +86,42 @@ final class Fence {
 
   private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(10);
 
+  private final String server;
   private final String prefix;
-  private final String clusterPrefixRegex;
-  private final long epoch;
+  private volatile SourceDriver.Ownership ownership;
+
+  /** The epoch in the connections' names. */
+  private volatile long epoch;
 
   Fence(String server, SourceDriver.Ownership ownership) {
     prefix = "crosswind %s ".formatted(formatTag(ownership.nodeKey(), server));
-    clusterPrefixRegex =
-        ownership.clusterNodeKeys().stream()
-            .map(key -> formatTag(key, server))
-            .collect(Collectors.joining("|", "crosswind (", ") "));
-    epoch = ownership.epoch();
+    this.server = server;
+    this.ownership = ownership;
+    epoch = ownership.mode() == SourceDriver.Mode.STANDBY ? 0 : ownership.epoch();
+  }
+
+  SourceDriver.Ownership getOwnership() {
+    return ownership;
+  }
+
+  void setOwnership(SourceDriver.Ownership newOwnership) {
+    if (newOwnership.mode() != SourceDriver.Mode.STANDBY) {
+      epoch = newOwnership.epoch();
+    }
+    ownership = newOwnership;
+  }
+
+  /** Matches the names of the other nodes' connections to this source. */
+  String formatSiblingRegex() {
+    return "^" + formatPrefixRegex(key -> !key.equals(ownership.nodeKey()));
+  }
+
+  /** Matches no connection if {@code nodeFilter} rejects all node keys. */
+  private String formatPrefixRegex(Predicate<String> nodeFilter) {
+    return ownership.clusterNodeKeys().stream()
+        .filter(nodeFilter)
+        .map(key -> formatTag(key, server))
+        .collect(Collectors.joining("|", "crosswind (", ") "));
   }
 
   private static String formatTag(String nodeKey, String server) {
@@ -126,7 +160,7 @@ final class Fence {
             "SELECT %s(pid) FROM pg_stat_get_activity($1::int) WHERE starts_with(application_name, $2)"
                 .formatted(function),
             Integer.toString(processId),
-            prefix + epoch + " ")
+            prefix)
         .withCaching();
   }
 
@@ -142,13 +176,36 @@ final class Fence {
         Command.of(
             WATCHDOG_SQL,
             Integer.toString(controlProcessId),
-            clusterPrefixRegex,
+            formatPrefixRegex(_ -> true),
             successorRole,
             Long.toString(epoch),
-            prefix + epoch + " "));
+            prefix));
   }
 
-  /** Claims the server through the session's first connection, before any other is opened. */
+  /**
+   * Returns a command that terminates the other nodes' sessions, except those of {@code
+   * protectedNodeKeys}. It has no effect once a later gateway has connected.
+   */
+  Command createFencingCommand(Set<String> protectedNodeKeys) {
+    return createClaimCommand(
+        epoch,
+        _ -> true,
+        key -> !key.equals(ownership.nodeKey()) && !protectedNodeKeys.contains(key));
+  }
+
+  private Command createClaimCommand(
+      long claimEpoch, Predicate<String> rivalFilter, Predicate<String> targetFilter) {
+    return Command.of(
+        CLAIM_SQL,
+        formatPrefixRegex(rivalFilter),
+        Long.toString(claimEpoch),
+        formatPrefixRegex(targetFilter));
+  }
+
+  /**
+   * Claims the server through the session's first connection, before any other is opened. A standby
+   * only ends the earlier sessions of its own node.
+   */
   void claimServer(PostgresConnection connection) {
     long startNanos = System.nanoTime();
     while (terminateOlderSessions(connection) > 0
@@ -159,8 +216,13 @@ final class Fence {
 
   /** Returns the number of sessions that had not exited yet. */
   private long terminateOlderSessions(PostgresConnection connection) {
-    CommandResult.Row row =
-        connection.execute(CLAIM_SQL, clusterPrefixRegex, Long.toString(epoch)).getFirstRow();
+    SourceDriver.Ownership claim = ownership;
+    Command command =
+        claim.mode() == SourceDriver.Mode.STANDBY
+            ? createClaimCommand(claim.epoch(), claim.nodeKey()::equals, claim.nodeKey()::equals)
+            : createClaimCommand(
+                claim.epoch(), _ -> true, key -> !claim.protectedNodeKeys().contains(key));
+    CommandResult.Row row = connection.executePipeline(List.of(command)).getFirst().getFirstRow();
     String higherEpoch = row.getNullableString(0);
     if (higherEpoch != null) {
       throw new QueryException(

@@ -9,6 +9,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.scheduling.ConnectionBudget;
 import io.crosswind.server.scheduling.ConnectionBudget.Claim;
+import io.crosswind.server.source.SourceDriver.Mode;
 import io.crosswind.server.source.SourceErrors;
 import java.time.Duration;
 import java.util.List;
@@ -68,6 +69,10 @@ final class PoolSizer {
 
   private ConnectionBudget budget;
   private int connectionLimit = MIN_SESSION_CONNECTION_COUNT;
+
+  /** See {@link BudgetLedger.Reading}. */
+  private int siblingCount;
+
   private int peakStatementCount;
   private long peakNanos = System.nanoTime();
   private long lastQueryNanos = System.nanoTime();
@@ -100,17 +105,37 @@ final class PoolSizer {
     // The only session of a server needs no second round trip.
     var claim =
         new Claim(
-            settings.sessionCount() == 1
+            settings.sessionCount() == 1 && ledger.getMode() != Mode.STANDBY
                 ? settings.getMaxSessionConnections()
                 : MIN_SESSION_CONNECTION_COUNT,
             0,
             settings.maxConnections());
     exchangeClaims(claim);
+    checkStandbyRoom();
     if (isBelowTarget()) {
       exchangeClaims(createClaim());
     }
     resizeControls();
     Thread.startVirtualThread(this::followBudget);
+  }
+
+  private synchronized void checkStandbyRoom() {
+    if (ledger.getMode() == Mode.STANDBY
+        && siblingCount + budget.getStandbyCount() > budget.getSourceLimit()) {
+      throw createStandbyRefusal();
+    }
+  }
+
+  private static QueryException createStandbyRefusal() {
+    return new QueryException(
+        SourceErrors.createTransientError(
+            SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+            "the server's connection budget has no room for a standby gateway"));
+  }
+
+  /** Applies a new mode or epoch, or a change of the protected nodes. Does not wait. */
+  void handleOwnershipChange() {
+    sleeper.wakeUp();
   }
 
   synchronized void updateSettings(ConnectionBudget.Settings settings) {
@@ -144,7 +169,7 @@ final class PoolSizer {
         ? 0
         : Math.max(
             0,
-            budget.withOwnState(budget.settings(), MAX_DEMAND_COUNT).getTargetCount()
+            computeTargetCount(budget.withOwnState(budget.settings(), MAX_DEMAND_COUNT))
                 - connectionLimit);
   }
 
@@ -160,6 +185,7 @@ final class PoolSizer {
   private void followBudget() {
     try {
       while (!sessionToken.isCancelled()) {
+        ledger.fenceSiblings(getBudget().getStandbyCount() > 0);
         Claim claim = createClaim();
         exchangeClaims(claim);
         resizeControls();
@@ -180,7 +206,8 @@ final class PoolSizer {
     int reservedCount = Math.max(connectionLimit, countConnections());
     if (!isFrozen) {
       reservedCount =
-          Math.max(reservedCount, Math.min(budget.getTargetCount(), budget.getUnreservedCount()));
+          Math.max(
+              reservedCount, Math.min(computeTargetCount(budget), budget.getUnreservedCount()));
     }
     return new Claim(reservedCount, budget.ownDemandCount(), budget.settings().maxConnections());
   }
@@ -197,6 +224,10 @@ final class PoolSizer {
             budget.settings(),
             budget.ownDemandCount(),
             reading.otherClaims());
+    siblingCount = reading.siblingCount();
+    if (ledger.getMode() == Mode.STANDBY && budget.getStandbyCount() == 0) {
+      throw createStandbyRefusal();
+    }
     if (reading.rank() >= budget.getMaxSessionCount()) {
       throw new QueryException(
           SourceErrors.createTransientError(
@@ -212,15 +243,36 @@ final class PoolSizer {
     applyLimit(Math.min(claim.reservedCount(), budget.getUnreservedCount()));
   }
 
+  /**
+   * A gateway leaves room for its standby, or for its predecessor if that has more. A demoted one
+   * keeps what its remaining statements use.
+   */
+  private int computeTargetCount(ConnectionBudget current) {
+    int standbyCount = current.getStandbyCount();
+    if (standbyCount == 0 || ledger.getMode() == Mode.SOLE_GATEWAY) {
+      return current.getTargetCount();
+    }
+    int targetCount =
+        ledger.getMode() == Mode.STANDBY
+            ? Math.max(standbyCount, Math.min(connectionLimit, current.ownDemandCount()))
+            : Math.min(
+                current.getTargetCount(),
+                current.getSourceLimit() - Math.max(standbyCount, siblingCount));
+    return Math.max(MIN_SESSION_CONNECTION_COUNT, targetCount);
+  }
+
   /** {@code confirmedCount} is how far the ledger allows the limit to rise. */
   private void applyLimit(int confirmedCount) {
     if (isFrozen) {
       return;
     }
-    connectionLimit = Math.min(budget.getTargetCount(), Math.max(connectionLimit, confirmedCount));
+    connectionLimit =
+        Math.min(computeTargetCount(budget), Math.max(connectionLimit, confirmedCount));
     int guaranteedCount = budget.getGuaranteedCount();
     boolean hasPermanentControl =
-        session.canShareSnapshots() && guaranteedCount >= MIN_CONNECTIONS_WITH_SECOND_CONTROL;
+        session.canShareSnapshots()
+            && guaranteedCount >= MIN_CONNECTIONS_WITH_SECOND_CONTROL
+            && connectionLimit >= MIN_CONNECTIONS_WITH_SECOND_CONTROL;
     boolean reservesControl =
         (hasPermanentControl || isRotating()) && connectionLimit >= MIN_CONNECTIONS_WITH_ROTATION;
     boolean isIdle = isIdle();
@@ -276,12 +328,14 @@ final class PoolSizer {
 
   private synchronized boolean isBelowTarget() {
     updateDemand();
-    return !isFrozen && connectionLimit < budget.getTargetCount();
+    return !isFrozen && connectionLimit < computeTargetCount(budget);
   }
 
   private synchronized boolean isSettled(Claim claim) {
     return System.nanoTime() - startNanos > STARTUP_NANOS
         && !isBelowTarget()
+        && (ledger.getMode() == Mode.STANDBY ? connectionLimit : siblingCount)
+            <= budget.getStandbyCount()
         && claim.reservedCount() <= budget.getGuaranteedCount()
         && connectionLimit == claim.reservedCount();
   }

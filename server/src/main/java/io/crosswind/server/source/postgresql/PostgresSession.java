@@ -22,6 +22,7 @@ import io.crosswind.server.source.ScannedPartition;
 import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.ServerInstance;
 import io.crosswind.server.source.ServerSession;
+import io.crosswind.server.source.SourceDriver;
 import io.crosswind.server.source.SourceErrors;
 import io.crosswind.server.source.SourceStatement;
 import io.crosswind.server.source.StorageReader;
@@ -63,6 +64,7 @@ final class PostgresSession implements ServerSession {
   private final CancellationToken sessionToken;
   private final ControlConnection monitorControl;
   private final int monitorProcessId;
+  private final LatenessPolicy latenessPolicy;
   private final ExporterPool exporters;
   private final StatementMonitor statementMonitor;
   private final LostWorkerDetector lostWorkerDetector;
@@ -91,10 +93,17 @@ final class PostgresSession implements ServerSession {
     this.sessionToken = sessionToken;
     PostgresConnection first = connector.openControl(fence.getControlName());
     sessionToken.onCancel(first::close);
+    if (first.isPinned() && fence.getOwnership().mode() == SourceDriver.Mode.STANDBY) {
+      throw new QueryException(
+          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+          "a standby gateway would occupy slots of the connection pooler, whose size is unknown");
+    }
     fence.claimServer(first);
     loginState = loginVerifier.getState();
     monitorProcessId = first.getProcessId();
     monitorControl = new ControlConnection(first, sessionToken);
+    latenessPolicy = new LatenessPolicy(connector.server().url().hosts().getFirst());
+    first.setTimeoutExtender(this::shouldExtendTimeout);
     lostWorkerDetector =
         new LostWorkerDetector(monitorControl, stallTimeout, this::handleLostWorker);
     workers = new WorkerPool(this::openWorker, this::awaitBackendExit, sessionToken);
@@ -288,12 +297,21 @@ final class PostgresSession implements ServerSession {
 
   @Override
   public void recordDemand(int statementCount) {
+    latenessPolicy.recordDemand();
     poolSizer.recordDemand(statementCount);
   }
 
   @Override
   public int shrinkConnectionLimit() {
     return poolSizer.freezeLimit();
+  }
+
+  @Override
+  public void updateOwnership(SourceDriver.Ownership ownership) {
+    if (!ownership.equals(fence.getOwnership())) {
+      fence.setOwnership(ownership);
+      poolSizer.handleOwnershipChange();
+    }
   }
 
   @Override
@@ -502,6 +520,7 @@ final class PostgresSession implements ServerSession {
   PostgresConnection openSecondControl() {
     sessionToken.await(monitorControl.sendHeartbeat());
     PostgresConnection connection = connector.openControl(fence.getControlName());
+    connection.setTimeoutExtender(this::shouldExtendTimeout);
     try {
       sessionToken.await(monitorControl.sendHeartbeat());
       return connection;
@@ -509,6 +528,10 @@ final class PostgresSession implements ServerSession {
       connection.close();
       throw failure;
     }
+  }
+
+  private boolean shouldExtendTimeout() {
+    return latenessPolicy.shouldExtendTimeout(monitorControl.getSilenceNanos());
   }
 
   /** A firewall or proxy drops all idle connections alike, and each would cost another timeout. */

@@ -27,12 +27,14 @@ class GatewayPlannerTest {
                   null,
                   20))
           .toList();
-  private static final Candidate FIRST = new Candidate("eu-1", "eu", true, Map.of(), Map.of());
-  private static final Candidate SECOND = new Candidate("eu-2", "eu", true, Map.of(), Map.of());
+  private static final Candidate FIRST =
+      new Candidate("eu-1", "eu", true, Map.of(), Map.of(), Set.of());
+  private static final Candidate SECOND =
+      new Candidate("eu-2", "eu", true, Map.of(), Map.of(), Set.of());
   private static final Candidate NEAR =
-      new Candidate("us-1", "us", true, Map.of("eu", 80), Map.of());
+      new Candidate("us-1", "us", true, Map.of("eu", 80), Map.of(), Set.of());
   private static final Candidate FAR =
-      new Candidate("apac-1", "apac", true, Map.of("eu", 160), Map.of());
+      new Candidate("apac-1", "apac", true, Map.of("eu", 160), Map.of(), Set.of());
 
   @Test
   void spreadsServersOverTheirRegionAndMovesOnlyThoseOfAFailedNode() {
@@ -50,7 +52,9 @@ class GatewayPlannerTest {
     GatewayTable table = planGateways(GatewayTable.EMPTY, FAR, NEAR);
     assertThat(countServers(table)).isEqualTo(Map.of("us-1", 6L));
 
-    assertThat(planGateways(table, NEAR, new Candidate("eu-1", "eu", false, Map.of(), Map.of())))
+    assertThat(
+            planGateways(
+                table, NEAR, new Candidate("eu-1", "eu", false, Map.of(), Map.of(), Set.of())))
         .isSameAs(table);
     assertThat(planGateways(table, NEAR, FIRST).assignments().values())
         .containsOnly(new GatewayTable.Assignment("eu-1", 2));
@@ -86,13 +90,49 @@ class GatewayPlannerTest {
     }
   }
 
+  @Test
+  void standbyIsTheNodeThatTakesTheServerNext() {
+    GatewayTable table = planGateways(GatewayTable.EMPTY, FIRST, NEAR, FAR);
+    assertThat(GatewayPlanner.planStandbys(table, SERVERS, List.of(FIRST, NEAR, FAR)).values())
+        .hasSize(6)
+        .containsOnly("us-1");
+    assertThat(GatewayPlanner.planStandbys(table, SERVERS, List.of(FIRST))).isEmpty();
+
+    GatewayTable substituted = planGateways(table, NEAR, FAR);
+    assertThat(
+            GatewayPlanner.planStandbys(substituted, SERVERS, List.of(FIRST, NEAR, FAR)).values())
+        .containsOnly("eu-1");
+  }
+
+  @Test
+  void failsOverToANodeThatIsLoggedIn() {
+    GatewayTable table = planGateways(GatewayTable.EMPTY, FIRST, NEAR, FAR);
+    var standby = new Candidate("apac-1", "apac", true, Map.of("eu", 160), Map.of(), Set.of("s0"));
+    assertThat(planGateways(table, FIRST, NEAR, standby)).isSameAs(table);
+    assertThat(countServers(planGateways(table, NEAR, standby)))
+        .isEqualTo(Map.of("us-1", 5L, "apac-1", 1L));
+  }
+
+  @Test
+  void spreadsALostRegionOverLinksOfSimilarLength() {
+    var other = new Candidate("sa-1", "sa", true, Map.of("eu", 115), Map.of(), Set.of());
+    assertThat(countServers(planGateways(GatewayTable.EMPTY, NEAR, other, FAR)))
+        .isEqualTo(Map.of("us-1", 3L, "sa-1", 3L));
+    assertThat(
+            countServers(
+                GatewayPlanner.planGateways(
+                    GatewayTable.EMPTY, SERVERS.subList(0, 4), List.of(NEAR, other), Set.of())))
+        .isEqualTo(Map.of("us-1", 4L));
+  }
+
   private static Candidate withReachability(Candidate candidate, boolean isReachable) {
     return new Candidate(
         candidate.node(),
         candidate.region(),
         true,
         candidate.regionRttMillis(),
-        Map.of("s0", isReachable));
+        Map.of("s0", isReachable),
+        Set.of());
   }
 
   private static GatewayTable planGateways(GatewayTable current, Candidate... candidates) {

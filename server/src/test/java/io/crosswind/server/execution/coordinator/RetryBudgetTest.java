@@ -53,6 +53,22 @@ class RetryBudgetTest {
     assertThat(budget.isExhausted()).isTrue();
   }
 
+  @Test
+  void waitsForAsLongAsTheQueryHasWorked() {
+    advanceClock(14_000);
+    assertThat(budget.hasWorkAtStake()).isFalse();
+    advanceClock(31_000);
+    for (int second = 0; second <= 45; second++) {
+      assertThat(budget.hasWorkAtStake()).isTrue();
+      assertThat(budget.isExhausted()).isFalse();
+      assertThat(budget.tryStartRetry()).isTrue();
+      advanceClock(1_000);
+    }
+    assertThat(budget.isExhausted()).isFalse();
+    assertThat(budget.tryStartRetry()).isTrue();
+    assertThat(budget.isExhausted()).isTrue();
+  }
+
   private void advanceClock(long millis) {
     nowNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(millis));
   }

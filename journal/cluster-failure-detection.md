@@ -1,0 +1,47 @@
+# Suspecting a node before it is down
+
+## Problem
+A silent node counted as down after 2.5 s, whatever the links were like. A shorter timeout was not
+safe: being down fails a coordinator's SQL queries and ends a gateway's snapshots, and starved cores
+already cause that at 2.5 s. A node that ran for a tenth of each second never lost a role.
+
+## Decision
+Keep that timeout for what cannot be undone, and add an earlier verdict for what costs only time: an
+election, a move to a [standby gateway](source-standby-gateway.md), and at most two retries of a young
+query that has sent no row. `FailureDetector` states the rules. It has no I/O and an injected clock.
+
+All peers must agree, so one bad link is left to the relays, and a node that resumes suspects nobody.
+A node measures its own slowness, as the lateness of its heartbeat timer. That is independent of the
+links, and it counts only beside a punctual majority, so a starved machine moves nothing.
+
+## What failed
+| Attempt | Result |
+|---|---|
+| A margin of twice the recent peak lateness alone | Up to 3 elections in a simulated hour of 5% loss: the peak decays between double losses. |
+| Three retransmission timeouts on links that TCP reports as lossy | No election in 30 simulated hours. But one retransmission sets that flag for 2 minutes, so most real links would have it. |
+| **The same margin after two recent late heartbeats** | No election in 30 simulated hours. |
+| A slow leader hands over its leadership | It was found slow after 2 s, but no follower ever looked current to it in its 0.1 s of running. The other voters now elect without it. |
+
+`FailoverSimulationTest` runs 3,530 seeded schedules of the detector and `ElectionTimer`. Its votes are
+a model of Raft's, and gateway moves and query takeovers are not in it.
+
+## A resumed node
+It finds its connections closed, and refused its whole backlog with "no quorum", although all peers
+were back in 0.7 s. It now knows from its timer that it was paused, and holds new queries until every
+node that it knew has answered, for 3 s at most.
+
+## Lost calls
+Acknowledging every control message would add a packet to each, and says nothing about a relay's second
+hop. `LostCallDetector` instead asks callees which calls they still serve, and only after a link has failed.
+
+## Measurements
+Seven nodes in five regions, 15 sources and 20 queries a second, all on four cores of a busy machine.
+Each figure is the slowest lookup at a source in the region that is 180 ms from the coordinator.
+
+| Fault | Before | After |
+|---|---|---|
+| Gateway killed | 2.3 s | 0.5 s |
+| Gateway paused | 5.1 s | 1.0 s |
+| Gateway cut off | 5.0 s | 0.9 s |
+| Leader paused | 3.0 s | 1.1 s |
+| Coordinator paused for 10 s: failed queries | 217 | 1, which was running |
