@@ -138,6 +138,7 @@ final class KeyRangePrediction {
     Dataset inside =
         builder.sourcePlanner.createStatement(
             predicates.insertFilters(relation, predicted),
+            query.locator.listDivisibleScans(relation),
             location,
             predicates.listFragmentInputs(),
             builder.estimator.estimateRows(relation, createBounds(key, key, source)),

@@ -172,8 +172,19 @@ final class SourcePlanner {
       List<FragmentInput> fragmentInputs,
       Estimate estimate,
       long logicalKey) {
+    return createStatement(relation, List.of(), location, fragmentInputs, estimate, logicalKey);
+  }
+
+  /** Creates such a statement, which a gateway may divide by {@code divisibleScans}. */
+  Dataset createStatement(
+      Relation relation,
+      List<Relation.Scan> divisibleScans,
+      Location location,
+      List<FragmentInput> fragmentInputs,
+      Estimate estimate,
+      long logicalKey) {
     return createDataset(
-        new Task.Evaluation(Engine.SOURCE, relation, List.of()),
+        new Task.Evaluation(Engine.SOURCE, relation, divisibleScans),
         fragmentInputs,
         location,
         estimate,

@@ -8,6 +8,7 @@ import io.crosswind.server.batch.UuidVector;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A uuid takes its 16 bytes. An integer or a text is split into a prefix and its last digits. A
  * run of values with one prefix and one number of digits takes that prefix once, and the XOR of
- * each number with the one before, at two digits a byte. See journal/source-packed-keys.md.
+ * each number with the one before, at two digits a byte. A dense set takes a bitmap instead. See
+ * journal/source-packed-keys.md.
  */
 public final class PackedArray {
   /** More digits might not fit a {@code bigint}. */
@@ -34,6 +36,17 @@ public final class PackedArray {
         FROM unnest($2::text::text[], $3::text::int[], string_to_array(encode($4, 'hex'), 'b')) r (p, w, h),
           LATERAL (SELECT p || lpad((bit_xor(d::int8) OVER (ROWS UNBOUNDED PRECEDING))::text, w, '0') v
             FROM (SELECT unnest(string_to_array(h, 'a')) d) d) v)::text, true) IS NULL\
+      """;
+
+  /** Expanding a sparser bitmap takes longer than parsing the digits. */
+  private static final int MAX_BITS_PER_VALUE = 8;
+
+  private static final String BITMAP_SQL =
+      """
+      SELECT set_config($1, ARRAY(SELECT p || lpad((f + i)::text, w, '0')
+        FROM (SELECT *, generate_series(0, n - 1) i FROM unnest($2::text::text[], $3::text::int[],
+          $4::text::int8[], $5::text::int[], $6::text::int[]) r (p, w, f, b, n)) r
+        WHERE get_bit($7::bytea, b + i) = 1)::text, true) IS NULL\
       """;
 
   private static final String UUIDS_SQL =
@@ -60,14 +73,14 @@ public final class PackedArray {
   /**
    * Returns empty if {@code values} have no form of under two thirds of their text.
    *
-   * @param canReorder whether the array may have the values in another order
+   * @param isSet whether the array may have the values in another order, and each only once
    */
   public static Optional<PackedArray> packValues(
-      TextColumn values, VectorType type, boolean canReorder) {
+      TextColumn values, VectorType type, boolean isSet) {
     PackedArray packed =
         switch (type) {
-          case INTEGER -> packRuns(values, canReorder, "bigint[]");
-          case TEXT -> packRuns(values, canReorder, "text[]");
+          case INTEGER -> packRuns(values, isSet, "bigint[]");
+          case TEXT -> packRuns(values, isSet, "text[]");
           case UUID -> packUuids(values);
           default -> null;
         };
@@ -105,17 +118,32 @@ public final class PackedArray {
   }
 
   private static @Nullable PackedArray packRuns(
-      TextColumn values, boolean canReorder, String arrayType) {
-    List<Run> runs = listRuns(values, canReorder);
+      TextColumn values, boolean isSet, String arrayType) {
+    List<Run> runs = listRuns(values, isSet);
     if (runs.isEmpty()) {
       return null;
     }
-    var digits = new StringBuilder();
-    for (Run run : runs) {
-      long[] numbers = run.numbers().build().toArray();
-      if (canReorder) {
-        Arrays.sort(numbers);
+    List<long[]> numbers = runs.stream().map(run -> run.numbers().build().toArray()).toList();
+    List<@Nullable String> prefixes = new ArrayList<>();
+    runs.forEach(run -> prefixes.add(run.pattern().prefix()));
+    List<byte[]> parameters = new ArrayList<>();
+    parameters.add(ArrayLiterals.encodeStrings(prefixes).getBytes(UTF_8));
+    parameters.add(encodeNumbers(runs.stream().mapToLong(run -> run.pattern().digitCount())));
+    if (isSet) {
+      numbers.forEach(Arrays::sort);
+      double bitCount = numbers.stream().mapToDouble(PackedArray::countBits).sum();
+      if (bitCount <= (double) MAX_BITS_PER_VALUE * values.getRowCount()) {
+        parameters.addAll(encodeBitmap(numbers, (int) bitCount));
+        return new PackedArray(BITMAP_SQL, parameters, arrayType);
       }
+    }
+    parameters.add(encodeDigits(numbers));
+    return new PackedArray(RUNS_SQL, parameters, arrayType);
+  }
+
+  private static byte[] encodeDigits(List<long[]> runs) {
+    var digits = new StringBuilder();
+    for (long[] numbers : runs) {
       for (int index = 0; index < numbers.length; index++) {
         digits.append(index > 0 ? "a" : digits.isEmpty() ? "" : "b");
         digits.append(index == 0 ? numbers[0] : numbers[index] ^ numbers[index - 1]);
@@ -124,21 +152,35 @@ public final class PackedArray {
     if (digits.length() % 2 == 1) {
       digits.insert(0, '0');
     }
-    List<@Nullable String> prefixes = new ArrayList<>();
-    runs.forEach(run -> prefixes.add(run.pattern().prefix()));
-    List<String> digitCounts =
-        runs.stream().map(run -> Integer.toString(run.pattern().digitCount())).toList();
-    return new PackedArray(
-        RUNS_SQL,
-        List.of(
-            ArrayLiterals.encodeStrings(prefixes).getBytes(UTF_8),
-            ArrayLiterals.encodeStrings(digitCounts).getBytes(UTF_8),
-            HexFormat.of().parseHex(digits)),
-        arrayType);
+    return HexFormat.of().parseHex(digits);
+  }
+
+  /** Returns each sorted run's first number, first bit and number of bits, and then all bits. */
+  private static List<byte[]> encodeBitmap(List<long[]> runs, int bitCount) {
+    var bits = new BitSet(bitCount);
+    LongStream.Builder firstBits = LongStream.builder();
+    for (long[] numbers : runs) {
+      int firstBit = bits.length();
+      firstBits.add(firstBit);
+      Arrays.stream(numbers).forEach(number -> bits.set(firstBit + (int) (number - numbers[0])));
+    }
+    return List.of(
+        encodeNumbers(runs.stream().mapToLong(numbers -> numbers[0])),
+        encodeNumbers(firstBits.build()),
+        encodeNumbers(runs.stream().mapToLong(PackedArray::countBits)),
+        bits.toByteArray());
+  }
+
+  private static long countBits(long[] sortedNumbers) {
+    return sortedNumbers[sortedNumbers.length - 1] - sortedNumbers[0] + 1;
+  }
+
+  private static byte[] encodeNumbers(LongStream numbers) {
+    return ArrayLiterals.encodeStrings(numbers.mapToObj(Long::toString).toList()).getBytes(UTF_8);
   }
 
   /** Returns no run if there would be more than one for every four values. */
-  private static List<Run> listRuns(TextColumn values, boolean canReorder) {
+  private static List<Run> listRuns(TextColumn values, boolean isSet) {
     List<Run> runs = new ArrayList<>();
     Map<Pattern, Run> runsByPattern = new LinkedHashMap<>();
     byte[] bytes = values.getBytes();
@@ -161,7 +203,7 @@ public final class PackedArray {
         if (4 * runs.size() > values.getRowCount()) {
           return List.of();
         }
-        if (!canReorder) {
+        if (!isSet) {
           runsByPattern.clear();
         }
         run = new Run(pattern, LongStream.builder());

@@ -47,6 +47,8 @@ class PackedArrayTest {
           UTF8      ~ bigint            ~ 9e10::int8 - 3 * n
           UTF8      ~ bigint            ~ CASE WHEN n < 1000 THEN 9223372036854775807 - (n - 1) ELSE -9223372036854775808 + (n - 1000) END
           UTF8      ~ integer           ~ CASE WHEN n % 100 > 0 THEN n / 2 * 7 - 2147483647 ELSE nullif(n % 200, 0) - 100 END
+          UTF8      ~ bigint            ~ 9e10::int8 + n * 7919 % 40009
+          UTF8      ~ integer           ~ nullif(n - 1000, 5) / 2 * 3
           UTF8      ~ smallint          ~ n - 32000
           UTF8      ~ uuid              ~ md5(n::text)::uuid
           UTF8      ~ text              ~ (ARRAY['', 'NULL', NULL, '0', 'a"\\{,} 007', repeat('9', 40), '😀' || n])[1 + n / 300]
@@ -63,18 +65,20 @@ class PackedArrayTest {
       assertThat(executeSelect(connection, sql, createArguments(values, type, false)))
           .isEqualTo(expected);
       assertThat(executeSelect(connection, sql, createArguments(values, type, true)))
-          .containsExactlyInAnyOrderElementsOf(expected);
+          .hasSizeLessThanOrEqualTo(expected.size())
+          .hasSameElementsAs(expected);
     }
   }
 
-  @Test
-  void packsShuffledKeysIntoUnderTwoBytesEach() {
+  @ParameterizedTest
+  @CsvSource({"2003, 0.2", "40009, 2"})
+  void packsShuffledKeys(int keyRange, double maxByteCount) {
     try (PostgresConnection connection = server.openConnection("UTF8")) {
-      TextColumn values = readValues(connection, "9e10::int8 + n * 7919 % 10007");
+      TextColumn values = readValues(connection, "9e10::int8 + n * 7919 % " + keyRange);
 
       assertThat(
               PackedArray.packValues(values, VectorType.INTEGER, true).orElseThrow().countBytes())
-          .isLessThan(2 * 2000);
+          .isLessThan((long) (maxByteCount * 2000));
     }
   }
 
@@ -128,11 +132,10 @@ class PackedArrayTest {
     return Batch.concatenateColumn(connection.execute(sql).batches(), 0).toText();
   }
 
-  private static ArrayArguments createArguments(
-      TextColumn values, String type, boolean canReorder) {
+  private static ArrayArguments createArguments(TextColumn values, String type, boolean isSet) {
     var arguments = new ArrayArguments();
     arguments.addPacked(
-        PackedArray.packValues(values, VectorType.ofName(type), canReorder).orElseThrow());
+        PackedArray.packValues(values, VectorType.ofName(type), isSet).orElseThrow());
     return arguments;
   }
 
