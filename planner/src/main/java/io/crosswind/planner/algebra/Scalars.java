@@ -388,6 +388,8 @@ public final class Scalars {
           comparator != Comparator.NOT_DISTINCT && (isStrict.test(left) || isStrict.test(right));
       case ArrayComparison(var _, var _, var left, ArrayConstructor array) ->
           !array.elements().isEmpty() && isStrict.test(left);
+      case ArrayComparison(var _, var _, var left, Constant(String array, var _)) ->
+          !"{}".equals(array) && isStrict.test(left);
       case Not not -> isStrict.test(not.operand());
       case Template template ->
           template.texts().getFirst().startsWith(STRICT_TEMPLATE_PREFIX)

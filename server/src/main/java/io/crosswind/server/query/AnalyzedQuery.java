@@ -56,6 +56,26 @@ public record AnalyzedQuery(
         temporaryTables);
   }
 
+  /**
+   * Returns the query {@code newSql}, whose literals were the parameters after the first {@code
+   * parameterCount}, and are constants in {@code newRelation}.
+   */
+  public AnalyzedQuery withBoundLiterals(
+      String newSql, Relation newRelation, int parameterCount, Catalog newCatalog) {
+    return new AnalyzedQuery(
+        newSql,
+        newRelation,
+        nextVariableId,
+        columns,
+        parameterTypeOids.subList(0, parameterCount),
+        parameterTypes.subList(0, parameterCount),
+        tables,
+        relations,
+        views,
+        newCatalog,
+        List.of());
+  }
+
   /** {@code newRelation} must define no new variable. */
   public AnalyzedQuery withRelation(Relation newRelation) {
     return withRelation(newRelation, nextVariableId);

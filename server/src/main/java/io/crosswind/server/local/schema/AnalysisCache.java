@@ -82,7 +82,9 @@ public final class AnalysisCache {
       String sql, List<Integer> parameterTypeOids, SessionSettings settings, LogicalSchema schema) {
     QueryShape shape = findShape(sql, parameterTypeOids).orElse(null);
     if (shape == null) {
-      return analyzer.analyzeQuery(sql, parameterTypeOids, settings, schema);
+      return new ListAnalyzer(analyzer, converter)
+          .analyzeQuery(sql, parameterTypeOids, settings, schema)
+          .orElseGet(() -> analyzer.analyzeQuery(sql, parameterTypeOids, settings, schema));
     }
     var key = new Key(shape.sql(), shape.parameterTypeOids(), shape.literals().size(), settings);
     if (entries.getIfPresent(key) instanceof Template template) {
@@ -168,19 +170,7 @@ public final class AnalysisCache {
                 node instanceof Parameter(int number, var type) && number > clientCount
                     ? new Constant(values.get(number - clientCount - 1), type)
                     : node);
-    return Optional.of(
-        new AnalyzedQuery(
-            sql,
-            relation,
-            query.nextVariableId(),
-            query.columns(),
-            query.parameterTypeOids().subList(0, clientCount),
-            query.parameterTypes().subList(0, clientCount),
-            query.tables(),
-            query.relations(),
-            query.views(),
-            schema.catalog(),
-            List.of()));
+    return Optional.of(query.withBoundLiterals(sql, relation, clientCount, schema.catalog()));
   }
 
   /** Returns whether a string in {@code sql} may spell a value such as {@code 'today'}. */
@@ -202,7 +192,7 @@ public final class AnalysisCache {
   }
 
   /** An expression reads a key of a grouping set if their literals are equal. */
-  private static boolean hasGroupingSets(AnalyzedQuery query) {
+  static boolean hasGroupingSets(AnalyzedQuery query) {
     return Relations.contains(
         query.relation(),
         operator -> operator instanceof Aggregate aggregate && !aggregate.groupingSets().isEmpty());

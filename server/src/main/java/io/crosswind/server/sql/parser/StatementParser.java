@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SqlText;
+import io.crosswind.server.lexer.ConstantLists;
 import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits a client's SQL text into statements and recognizes each. */
 public final class StatementParser {
-  /** The maximum length of the SQL text of one request, in characters. */
-  public static final int MAX_SQL_LENGTH = 1 << 20;
+  /** The maximum length of the SQL text of one request, in characters outside long lists. */
+  public static final int MAX_SQL_LENGTH = ConstantLists.MAX_OTHER_LENGTH;
 
   private static final int MAX_IDENTIFIER_BYTE_COUNT = 63;
   private static final Set<String> WRITE_KEYWORDS =
@@ -65,12 +66,7 @@ public final class StatementParser {
 
   /** Returns the non-empty statements of {@code sql}, without their semicolons. */
   public static List<SqlFragment> splitStatements(String sql) {
-    int characterCount = sql.codePointCount(0, sql.length());
-    if (characterCount > MAX_SQL_LENGTH) {
-      throw new QueryException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "SQL text has %d characters, the limit is %d".formatted(characterCount, MAX_SQL_LENGTH));
-    }
+    ConstantLists.checkLength(sql);
     // Editors on Windows start a file with a byte order mark, which clients pass on.
     var lexer =
         new SqlLexer(new SqlFragment(sql.startsWith("\uFEFF") ? " " + sql.substring(1) : sql, 0));
