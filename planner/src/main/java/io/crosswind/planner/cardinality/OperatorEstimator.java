@@ -21,6 +21,7 @@ import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Call;
 import io.crosswind.planner.algebra.Scalar.Comparator;
 import io.crosswind.planner.algebra.Scalar.Comparison;
+import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Or;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
@@ -235,13 +236,17 @@ public final class OperatorEstimator {
             ? (double) goal.getAsLong() * partCount
             : input.rowCount()
                 * (limit.count().equals(Limit.NO_COUNT) ? 1 : DEFAULT_LIMIT_FRACTION);
+    double skippedCount =
+        goal.isPresent() && limit.offset() instanceof Constant(String offset, _) && offset != null
+            ? Double.parseDouble(offset) * partCount
+            : 0;
     if (limit.hasTies()) {
       rowCount +=
           input.rowCount()
               / input.countGroups(Lists.transform(limit.order(), SortKey::variable), 1);
     }
     return input
-        .withRowCount(Math.min(input.rowCount(), rowCount))
+        .withRowCount(Math.min(input.rowCount(), Math.max(1, rowCount - skippedCount)))
         .addSeconds(
             limit.order().isEmpty()
                 ? 0

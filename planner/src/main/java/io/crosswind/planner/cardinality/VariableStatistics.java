@@ -154,6 +154,15 @@ public final class VariableStatistics {
             .map(operand -> countValues(operand, restricted))
             .max(comparingDouble(ValueCounts::distinctCount))
             .orElse(ValueCounts.of(1, estimateWidth(scalar)));
+    if (most.widthBytes() >= NarrowValues.MIN_WIDE_BYTE_COUNT) {
+      most =
+          new ValueCounts(
+              most.distinctCount(),
+              most.domainSize(),
+              most.spread(),
+              Math.min(
+                  most.widthBytes(), NarrowValues.estimateWidth(scalar).orElse(most.widthBytes())));
+    }
     double maxCount = scalar instanceof Call call ? countPeriods(call) : Double.NaN;
     if (scalar instanceof Call call
         && Types.isInteger(call.type())

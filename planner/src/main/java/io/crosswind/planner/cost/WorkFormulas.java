@@ -41,6 +41,9 @@ public final class WorkFormulas {
   /** The memory of one group in PostgreSQL's hash table. */
   private static final double HASHED_GROUP_BYTES = 168;
 
+  /** The lists of a wider column omit its long values. */
+  private static final int MAX_LISTED_WIDTH_BYTES = 100;
+
   private WorkFormulas() {}
 
   public static double estimateTransferSeconds(double byteCount) {
@@ -122,7 +125,7 @@ public final class WorkFormulas {
               ? statistics.mostCommonValues()
               : statistics.histogramBounds();
       double width =
-          samples.isEmpty()
+          samples.isEmpty() || statistics.averageWidthBytes() > MAX_LISTED_WIDTH_BYTES
               ? statistics.averageWidthBytes()
               : (samples.get(samples.size() / 4).length()
                       + samples.get(samples.size() / 2).length()

@@ -75,7 +75,8 @@ public final class LogicalQuery implements Capabilities {
             && (!hasTimestampsWithZone(normalized)
                 || request.timeZones().agreeOn(List.copyOf(sources), settings.timeZone()));
     Rule splitting = Rule.of("SplitDisjunctions", new DisjunctionSplitter(this)::splitDisjunctions);
-    root = groupByLocation(RuleTrace.NONE.applyRule(splitting, normalized));
+    Relation reduced = new WideColumns(this).reduceTransfers(normalized);
+    root = groupByLocation(RuleTrace.NONE.applyRule(splitting, reduced));
   }
 
   public RelationEstimator getEstimator() {

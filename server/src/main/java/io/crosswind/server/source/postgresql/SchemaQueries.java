@@ -92,11 +92,15 @@ final class SchemaQueries {
   /**
    * Autovacuum does not analyze a partitioned table, so its largest partition stands in. Long lists
    * and wide values are left out, which bounds what every node must hold.
+   *
+   * <p>{@code avg_width} counts 18 bytes for a value in TOAST storage, so the size of that storage
+   * is divided among the columns that can have such values. ANALYZE lists no value over 1 kB, so a
+   * column without lists gets nearly all of it.
    */
   private static final String STATISTICS =
       """
       SELECT json_object_agg(name, json_build_object(
-        'nullFraction', null_frac, 'averageWidthBytes', avg_width,
+        'nullFraction', null_frac, 'averageWidthBytes', least(avg_width + coalesce(toast_width, 0), 1e9)::int,
         'distinctCount', CASE WHEN n_distinct < 0 THEN -n_distinct * size.row_count
                               ELSE n_distinct END,
         'mostCommonValues', coalesce(CASE WHEN avg_width <= 100
@@ -109,8 +113,17 @@ final class SchemaQueries {
             OR (position - 1) %% ((cardinality(bounds) + 100) / 101) = 0)
           ORDER BY position),
         'correlation', coalesce(correlation, 0)))
-      FROM ((
-        SELECT DISTINCT ON (s.attname) s.attname AS name, s.*, s.histogram_bounds::text::text[] AS bounds
+      FROM (SELECT *, toast_row_width * toast_weight
+          / nullif(sum(toast_weight * (1 - null_frac)) OVER (), 0) AS toast_width FROM ((
+        SELECT DISTINCT ON (s.attname) s.attname AS name, s.*, s.histogram_bounds::text::text[] AS bounds,
+          CASE WHEN sc.reltuples > 0 AND sc.reltoastrelid NOT IN (SELECT relation FROM pg_locks
+              WHERE mode = 'AccessExclusiveLock' AND relation IS NOT NULL)
+            THEN pg_relation_size(sc.reltoastrelid) / sc.reltuples END AS toast_row_width,
+          (SELECT CASE WHEN s.histogram_bounds IS NULL AND s.most_common_vals IS NULL THEN 1e6 ELSE s.avg_width END
+           FROM pg_attribute WHERE attrelid = sc.oid AND attname = s.attname AND attstorage IN ('x', 'e')
+             AND atttypmod NOT BETWEEN 0 AND 500
+             AND s.null_frac + (SELECT coalesce(sum(f), 0) FROM unnest(s.most_common_freqs) AS f) < 0.9999
+          )::float8 AS toast_weight
         FROM pg_class sc JOIN pg_namespace sn ON sn.oid = sc.relnamespace,
           LATERAL (SELECT * FROM pg_stats
                    WHERE schemaname = sn.nspname AND tablename = sc.relname OFFSET 0) AS s
@@ -118,12 +131,12 @@ final class SchemaQueries {
           AND NOT c.relispartition
         ORDER BY s.attname, sc.oid <> c.oid, s.inherited DESC)
         UNION ALL
-        SELECT name, s.*, s.histogram_bounds::text::text[]
+        SELECT name, s.*, s.histogram_bounds::text::text[], NULL, NULL
         FROM (%s) AS view_column,
           LATERAL (SELECT relname, (SELECT nspname FROM pg_namespace WHERE oid = relnamespace) AS nspname
                    FROM pg_class WHERE oid = table_id AND NOT relrowsecurity AND NOT relhassubclass OFFSET 0) AS stored,
           LATERAL (SELECT * FROM pg_stats WHERE schemaname = stored.nspname AND tablename = stored.relname
-                     AND attname = column_name AND NOT inherited OFFSET 0) AS s) AS chosen\
+                     AND attname = column_name AND NOT inherited OFFSET 0) AS s) AS chosen) AS weighted\
       """
           .formatted(VIEW_COLUMNS);
 
