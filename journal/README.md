@@ -7,6 +7,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Analysis and exactness
 
+- [A long IN list as one value](analysis-constant-lists.md)
 - [Planning from PostgreSQL's analyzed tree](analyzed-tree.md)
 - [One answer from servers that differ](exactness-across-servers.md)
 - [Checking the promises after the optimizer and the engine were replaced](exactness-faults-on-the-algebra.md)
@@ -30,6 +31,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [How the planner represents SQL](planner-sql-representation.md)
 - [The order of rows within a group](planner-stable-grouping.md)
 - [The order of a top-level `UNION ALL`](planner-union-order.md)
+- [Keeping wide values at their sources](planner-wide-values.md)
 - [Planning time](planning-time.md)
 
 ## Cost model
@@ -76,6 +78,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Fencing gateways, and noticing restarts](source-fencing.md)
 - [A silently lost worker connection](source-lost-connections.md)
 - [Merging the scans of one dashboard](source-merged-scans.md)
+- [Fewer bytes between a gateway and a distant server](source-packed-keys.md)
 - [Results from distant servers](source-packed-rows.md)
 - [Slots, and several statements on one connection](source-pipelining.md)
 - [One scan schedule for each server](source-scan-schedule.md)
