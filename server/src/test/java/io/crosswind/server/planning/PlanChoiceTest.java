@@ -62,6 +62,27 @@ class PlanChoiceTest {
   }
 
   @Test
+  void predictsAKeyRangeFromComputedBoundsToo() {
+    String sql =
+        "SELECT a.page, b.page FROM visits a JOIN visits b USING (entry_id) WHERE a.day_id >= length(md5('x')) AND a.day_id < 40";
+
+    assertThat(listStatements(createPlan(sql)))
+        .filteredOn(each -> each.sql().contains("LIMIT 1"))
+        .isNotEmpty()
+        .allMatch(each -> each.sql().contains("md5"));
+  }
+
+  @Test
+  void readsNoRangeAcrossTheBranchesOfAUnion() {
+    String branch = "SELECT entry_id FROM visits WHERE day_id BETWEEN %1$d AND %1$d + 1";
+    String sql =
+        "SELECT b.page FROM (%s UNION %s) a JOIN visits b USING (entry_id)"
+            .formatted(branch.formatted(1), branch.formatted(900));
+
+    assertThat(listStatements(createPlan(sql))).noneMatch(each -> each.sql().contains("[])[1]"));
+  }
+
+  @Test
   void findsAnIndexedMaximumWithoutAScan() {
     assertThat(listStatements(createPlan("SELECT max(entry_id) FROM visits")))
         .allMatch(each -> each.chunking() == null && each.sql().contains("max"));
