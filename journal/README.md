@@ -76,6 +76,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One connection budget for each server instance](source-connection-budget.md)
 - [Detecting DDL under a snapshot](source-ddl-checks.md)
 - [Fencing gateways, and noticing restarts](source-fencing.md)
+- [A standby gateway that is logged in](source-standby-gateway.md)
 - [A silently lost worker connection](source-lost-connections.md)
 - [Merging the scans of one dashboard](source-merged-scans.md)
 - [Fewer bytes between a gateway and a distant server](source-packed-keys.md)
@@ -104,6 +105,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Encoding batches for the WAN](batch-encoding.md)
 - [The final commit of a SQL query](cluster-finishing-record.md)
 - [The CPU of an idle node, and of the query log](cluster-idle-cpu.md)
+- [Suspecting a node before it is down](cluster-failure-detection.md)
 - [The query log](cluster-query-log.md)
 - [Nodes that fail without exiting, and faults that end soon](cluster-sick-nodes.md)
 - [Takeover](cluster-takeover.md)
