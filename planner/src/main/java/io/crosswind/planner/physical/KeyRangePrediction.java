@@ -22,6 +22,8 @@ import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Comparator;
 import io.crosswind.planner.algebra.Scalar.Comparison;
 import io.crosswind.planner.algebra.Scalar.Constant;
+import io.crosswind.planner.algebra.Scalar.InputArray;
+import io.crosswind.planner.algebra.Scalar.Subquery;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.SortKey;
@@ -104,7 +106,8 @@ final class KeyRangePrediction {
           && comparator != Comparator.NOT_EQUAL
           && Scalars.listVariables(bound).isEmpty()
           && !Scalars.isVolatile(bound)
-          && !Scalars.hasSubquery(bound)
+          && !Scalars.contains(
+              bound, node -> node instanceof Subquery || node instanceof InputArray)
           && builder.query.canEvaluateEarly(bound)
           && KeyPredicates.hasExtremes(column.type())) {
         boundsByColumn.computeIfAbsent(column, _ -> new ArrayList<>()).add(conjunct);
