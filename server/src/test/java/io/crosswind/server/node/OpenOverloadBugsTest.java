@@ -71,7 +71,8 @@ class OpenOverloadBugsTest {
           SELECT rank() OVER w AS position, lag(c.name) OVER w AS previous FROM orders o, customers c
           WINDOW w AS (ORDER BY o.id * c.id, c.name)) ranked\
         """;
-    try (TestCluster cluster = TestCluster.startUnshared(1);
+    try (TestCluster cluster =
+            TestCluster.startWithConfig(text -> text + TestCluster.NO_SHARING_SECTION);
         NodeProcess node = restartOnOneCore(cluster, 0);
         var clients = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<Outcome>> futures = new ArrayList<>();
@@ -93,7 +94,8 @@ class OpenOverloadBugsTest {
   @Test
   @IntermittentFailure("a new node underestimates the wait of its first burst")
   void firstBurstOfJoinsIsRefusedOrAnsweredInTime() throws Exception {
-    try (TestCluster cluster = TestCluster.startUnshared(1);
+    try (TestCluster cluster =
+            TestCluster.startWithConfig(text -> text + TestCluster.NO_SHARING_SECTION);
         NodeProcess node = restartOnOneCore(cluster, 0)) {
       String sql =
           "SELECT max(c.name || o.id), sum(o.amount / (c.id + 1)) FROM orders o, customers c";
@@ -106,7 +108,8 @@ class OpenOverloadBugsTest {
   @Test
   @IntermittentFailure("the work model learns a burst's contention for cores as work")
   void estimatesAreAccurateAfterABurstOfParallelJoins() throws Exception {
-    try (TestCluster cluster = TestCluster.startUnshared(1);
+    try (TestCluster cluster =
+            TestCluster.startWithConfig(text -> text + TestCluster.NO_SHARING_SECTION);
         NodeProcess node = restartOnOneCore(cluster, 0)) {
       String sql = "SELECT count(DISTINCT o.id * c.id) FROM orders o, customers c";
       var _ = runBurst(node, sql, 20);

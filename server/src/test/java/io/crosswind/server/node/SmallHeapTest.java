@@ -63,7 +63,8 @@ class SmallHeapTest {
           - {name: b, region: r0, url: 'postgresql://reader@127.0.0.1:%1$d/postgres'}
         limits: {max_queue_ms: 100000000}
         """
-            .formatted(source.getPort());
+                .formatted(source.getPort())
+            + TestCluster.NO_SHARING_SECTION;
     Path nodeDirectory = Files.createDirectory(directory.resolve("node-" + System.nanoTime()));
     node =
         NodeProcess.startNode(

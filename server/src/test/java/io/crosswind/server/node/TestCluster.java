@@ -36,6 +36,10 @@ public final class TestCluster implements AutoCloseable {
   /** Needs SASLprep, UTF-8 and care with the separator of HTTP Basic authentication. */
   public static final String PASSWORD = "pä:ss\u00A0word";
 
+  /** A configuration section under which each of many equal queries does all of its work. */
+  static final String NO_SHARING_SECTION =
+      "planner: {herd_remedies: [live_backlog, random_ties, drain_rate, late_binding, shared_snapshots]}\n";
+
   private static final Duration SHORT_DRAIN_TIMEOUT = Duration.ofSeconds(3);
   private static final String CUSTOMERS =
       """

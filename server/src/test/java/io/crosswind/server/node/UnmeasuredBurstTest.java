@@ -19,8 +19,9 @@ class UnmeasuredBurstTest {
   void defersAdmissionUntilAnEarlierQueryEnds() throws Exception {
     int maxQueryCount = 2 * Math.max(2, Runtime.getRuntime().availableProcessors());
     try (TestCluster cluster =
-            TestCluster.startWithConfig(
-                text -> text.replace("limits: {", "limits: {max_queue_ms: 100000000, "));
+            TestCluster.startWithConfig(text ->
+                text.replace("limits: {", "limits: {max_queue_ms: 100000000, ")
+                    + TestCluster.NO_SHARING_SECTION);
         var client = new ApiClient(cluster, 0, "root", "")) {
       List<String> paths = new ArrayList<>();
       CompletableFuture<ApiClient.Response> submission;
