@@ -118,6 +118,11 @@ public final class AdmissionController {
     return reserveQuery(user, plan, /* isStored= */ false, /* linkWaitSeconds= */ 0);
   }
 
+  /** Returns the number of this node's executions that have unfinished stages. */
+  public int countRunningQueries() {
+    return usageTracker.getRunningQueryCount();
+  }
+
   /** Counts a query whose work another reservation has charged. */
   public Reservation countQuery(String user) {
     return new Reservation(

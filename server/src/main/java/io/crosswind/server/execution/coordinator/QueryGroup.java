@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Site;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.Spool;
@@ -13,7 +15,9 @@ import io.crosswind.server.execution.worker.Assignment;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.SnapshotReport;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -165,7 +169,7 @@ final class QueryGroup {
           MAX_DELIVERED_BYTE_COUNT
               / Math.max(1, DeliveryTime.predictResultBytes(planned.query().plan()));
       predecessors = predecessors.stream().filter(group -> !group.completion.isDone()).toList();
-      scheduledNanos = computeStartNanos(planned.query().prediction().seconds());
+      scheduledNanos = computeStartNanos(planned.query());
     }
     work.complete(planned);
   }
@@ -275,13 +279,17 @@ final class QueryGroup {
     return run.state() == Future.State.SUCCESS ? Optional.of(run.resultNow()) : Optional.empty();
   }
 
-  private long computeStartNanos(double predictedSeconds) {
+  private long computeStartNanos(PlannedQuery query) {
     long nowNanos = System.nanoTime();
     if (predecessors.isEmpty()) {
       return nowNanos;
     }
     double intervalNanos =
-        Math.scalb(MIN_INTERVAL_FRACTION * predictedSeconds * 1e9, predecessors.size() - 1);
+        1e9
+            * Math.max(
+                Math.scalb(
+                    MIN_INTERVAL_FRACTION * query.prediction().seconds(), predecessors.size() - 1),
+                estimateImposedSeconds(query.plan()));
     // Tests set the system property.
     intervalNanos =
         Math.max(intervalNanos, 1e6 * Integer.getInteger("crosswind.groupIntervalMillis", 0));
@@ -290,6 +298,19 @@ final class QueryGroup {
         TimeUnit.MILLISECONDS.toNanos(services.config().get().limits().maxQueueMs()) / 2;
     return nowNanos
         + (long) Math.clamp(intervalNanos - (double) ageNanos, 0, (double) maxDelayNanos);
+  }
+
+  /**
+   * Returns the delay that one more execution adds to this node's running ones, if they all use its
+   * busiest site. Predictions show a burst's load only after it has queued.
+   */
+  private double estimateImposedSeconds(Plan plan) {
+    Map<Site, Double> secondsBySite = new HashMap<>();
+    plan.stages()
+        .forEach(stage ->
+            secondsBySite.merge(stage.site(), stage.work().expected().cpuSeconds(), Double::sum));
+    return secondsBySite.values().stream().mapToDouble(Double::doubleValue).max().orElse(0)
+        * services.admission().countRunningQueries();
   }
 
   /** Holds the monitor, so that the last reader leaves either before or after the whole start. */
