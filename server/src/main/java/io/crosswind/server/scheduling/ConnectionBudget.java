@@ -140,14 +140,15 @@ public record ConnectionBudget(
   /** Returns the guaranteed connections and those that the session may borrow. */
   public int getTargetCount() {
     int guaranteedCount = getGuaranteedCount();
-    int ownExtraCount = Math.min(ownDemandCount, getSessionLimit()) - guaranteedCount;
+    int sessionLimit = getSessionLimit();
+    int ownExtraCount = Math.min(ownDemandCount, sessionLimit) - guaranteedCount;
     int lendableCount = getUsableCount() - getSessionCount() * guaranteedCount;
     if (!allowsLending || ownExtraCount <= 0 || lendableCount <= 0) {
       return guaranteedCount;
     }
     int[] extraCounts =
         otherClaims.stream()
-            .mapToInt(claim -> Math.min(claim.demandCount(), getSessionLimit()) - guaranteedCount)
+            .mapToInt(claim -> Math.min(claim.demandCount(), sessionLimit) - guaranteedCount)
             .filter(extraCount -> extraCount > 0)
             .sorted()
             .toArray();
@@ -206,13 +207,14 @@ public record ConnectionBudget(
 
   /** A session that is being refused must not lower the budget of the admitted ones. */
   private @Nullable Integer findConfiguredCount() {
-    return Stream.concat(
-            Stream.ofNullable(settings.maxConnections()),
-            otherClaims.stream()
-                .filter(Claim::isAdmitted)
-                .flatMap(claim -> Stream.ofNullable(claim.maxConnections())))
-        .min(Integer::compare)
-        .orElse(null);
+    Integer lowestCount = settings.maxConnections();
+    for (Claim claim : otherClaims) {
+      Integer count = claim.maxConnections();
+      if (claim.isAdmitted() && count != null && (lowestCount == null || count < lowestCount)) {
+        lowestCount = count;
+      }
+    }
+    return lowestCount;
   }
 
   private static int countRequired(int sessionCount) {
