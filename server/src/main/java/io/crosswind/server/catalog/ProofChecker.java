@@ -45,8 +45,6 @@ public final class ProofChecker {
     final Map<String, SourceProofs> proofsBySource;
     private final long id;
     private volatile boolean isDefined;
-    private volatile long leaseEndNanos = System.nanoTime();
-    private volatile long renewalNanos = System.nanoTime();
 
     private Batch(long id, BatchKey key) {
       this.id = id;
@@ -116,21 +114,7 @@ public final class ProofChecker {
 
   private PendingProofs startCheck(List<Batch> checkedBatches) {
     return new PendingProofs(
-        Maps.toMap(checkedBatches, this::confirmBatch), membership, probe, silentSources);
-  }
-
-  /** Queries renew a lease ahead of its end, and wait only if it has ended. */
-  private CompletableFuture<BatchResponse> confirmBatch(Batch batch) {
-    long nowNanos = System.nanoTime();
-    if (batch.leaseEndNanos - nowNanos <= 0) {
-      return rounds.requestResult(batch);
-    }
-    if (nowNanos - batch.renewalNanos > ProofReader.LEASE.toNanos() / 4) {
-      batch.renewalNanos = nowNanos;
-      var _ = rounds.requestResult(batch);
-    }
-    return CompletableFuture.completedFuture(
-        new BatchResponse(true, List.of(), List.of(), List.of()));
+        Maps.toMap(checkedBatches, rounds::requestResult), membership, probe, silentSources);
   }
 
   private ProofSet getProofSet(Catalog catalog, Set<TableName> tables, ClusterConfig config) {
@@ -193,7 +177,6 @@ public final class ProofChecker {
       return CompletableFuture.completedFuture(BatchResponse.UNKNOWN);
     }
     long sentEpochMillis = System.currentTimeMillis();
-    long sentNanos = System.nanoTime();
     return callGateway(batch, !batch.isDefined)
         .thenCompose(response ->
             response.isBatchKnown()
@@ -203,9 +186,6 @@ public final class ProofChecker {
           batch.isDefined = response.isBatchKnown();
           if (response.isBatchKnown()) {
             recordResponse(batch, response, sentEpochMillis);
-            boolean isConfirmed =
-                response.changedSources().isEmpty() && response.lateSources().isEmpty();
-            batch.leaseEndNanos = sentNanos + (isConfirmed ? ProofReader.LEASE.toNanos() : 0);
           }
           return response;
         })

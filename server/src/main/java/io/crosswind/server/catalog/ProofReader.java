@@ -33,9 +33,6 @@ import java.util.function.Consumer;
  * journal/catalog-proof-batches.md.
  */
 public final class ProofReader {
-  /** How long a confirmation holds, from the call. 0 takes no lock, and grants no lease. */
-  static final Duration LEASE = Duration.ofMillis(Long.getLong("crosswind.proofLeaseMs", 0));
-
   /** A read takes about 0.2 ms, so this is 1% of one of the source's cores. */
   private static final double MAX_ROUNDS_PER_SECOND = 50;
 
@@ -196,8 +193,7 @@ public final class ProofReader {
     return Timeouts.completeOnTimeout(
             read.copy(),
             Optional.empty(),
-            MAX_READ_DELAY.plusNanos(
-                (long) (session.getRoundTripSeconds() * (LEASE.isPositive() ? 2e9 : 1e9))))
+            MAX_READ_DELAY.plusNanos((long) (session.getRoundTripSeconds() * 1e9)))
         .whenComplete((_, _) -> {
           if (!read.isDone() && lateSessions.add(session)) {
             var _ = read.thenRun(() -> lateSessions.remove(session));
@@ -209,10 +205,6 @@ public final class ProofReader {
   private Set<PartitionProof> findBrokenProofs(
       String source, ServerSession session, Set<PartitionProof> proofs) {
     List<TableVersion> tables = proofs.stream().map(PartitionProof::table).distinct().toList();
-    if (LEASE.isPositive()
-        && !session.tryLockTables(tables.stream().map(TableVersion::name).toList(), LEASE)) {
-      throw new IllegalStateException("a partition at source %s is locked".formatted(source));
-    }
     List<Long> hashes = session.readDefinitionHashes(tables);
     Set<PartitionProof> brokenProofs = new HashSet<>();
     for (PartitionProof proof : proofs) {

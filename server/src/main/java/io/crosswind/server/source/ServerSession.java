@@ -7,7 +7,6 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.scheduling.ConnectionBudget;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -113,12 +112,6 @@ public interface ServerSession extends AutoCloseable {
 
   /** Returns each table's current definition hash, or 0 if it is missing. Needs no slot. */
   List<Long> readDefinitionHashes(List<TableVersion> tables);
-
-  /**
-   * Holds an ACCESS SHARE lock on {@code tables} for {@code duration} from the return of this call.
-   * Returns false, without waiting, if a conflicting lock is held or requested.
-   */
-  boolean tryLockTables(List<TableName> tables, Duration duration);
 
   /** See {@link TableInspector#readDependencyHash}. */
   long readDependencyHash(TableName table, List<String> columnNames);

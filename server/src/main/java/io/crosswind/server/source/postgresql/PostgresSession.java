@@ -4,7 +4,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
-import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.batch.Batch;
@@ -268,40 +267,6 @@ final class PostgresSession implements ServerSession {
             .toList(),
         sessionToken);
     return hashes;
-  }
-
-  @Override
-  public boolean tryLockTables(List<TableName> tables, Duration duration) {
-    Worker worker = workers.acquireWorker(false, sessionToken);
-    List<Command> commands = new ArrayList<>();
-    commands.add(Command.of("BEGIN"));
-    // The server ends the lock of a paused gateway.
-    commands.add(
-        Command.of(
-            "SET LOCAL idle_in_transaction_session_timeout = " + (duration.toMillis() + 200)));
-    tables.forEach(table ->
-        commands.add(
-            Command.of(
-                "LOCK %s IN ACCESS SHARE MODE NOWAIT".formatted(SqlText.quoteTableName(table)))));
-    boolean isLocked;
-    try {
-      worker.connection.executePipeline(commands);
-      isLocked = true;
-    } catch (QueryException _) {
-      isLocked = false;
-    }
-    Duration delay = isLocked ? duration : Duration.ZERO;
-    Thread.startVirtualThread(() -> {
-      Uninterruptibles.sleepUninterruptibly(delay);
-      try {
-        worker.connection.execute("ROLLBACK");
-      } catch (QueryException failure) {
-        LOGGER.debug("the lock of a proof has ended with its connection", failure);
-      } finally {
-        workers.releaseWorker(worker);
-      }
-    });
-    return isLocked;
   }
 
   @Override
