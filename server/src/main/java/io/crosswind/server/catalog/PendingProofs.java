@@ -38,6 +38,7 @@ public final class PendingProofs {
   private record SingleRequest(
       SourceProofs entry, boolean isChanged, CompletableFuture<SourceProbe.Response> response) {}
 
+  private final long ageNanos;
   private final Membership membership;
   private final SourceProbe probe;
   private final SilentSources silentSources;
@@ -49,10 +50,12 @@ public final class PendingProofs {
 
   PendingProofs(
       Map<Batch, CompletableFuture<BatchResponse>> responses,
+      long ageNanos,
       Membership membership,
       SourceProbe probe,
       SilentSources silentSources) {
     pendingBatches = new HashMap<>(responses);
+    this.ageNanos = ageNanos;
     this.membership = membership;
     this.probe = probe;
     this.silentSources = silentSources;
@@ -74,6 +77,11 @@ public final class PendingProofs {
           Timeouts.completeOnTimeout(pending.get().handle((_, _) -> true), false, POLL_INTERVAL));
     }
     return listLastProofs();
+  }
+
+  /** Returns how old the oldest reused confirmation was at the start of this check, or 0. */
+  public long getAgeNanos() {
+    return ageNanos;
   }
 
   /** Returns the source whose change {@link #awaitResponses} has thrown. */

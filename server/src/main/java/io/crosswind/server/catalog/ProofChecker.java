@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks each gateway, in one call, to confirm the proofs of a query's partitions. The gateway keeps
@@ -45,6 +46,12 @@ public final class ProofChecker {
     final Map<String, SourceProofs> proofsBySource;
     private final long id;
     private volatile boolean isDefined;
+
+    /** When the last call began that confirmed every source; null after any other answer. */
+    private volatile @Nullable Long confirmationNanos;
+
+    /** When the last call began. */
+    private volatile long callNanos;
 
     private Batch(long id, BatchKey key) {
       this.id = id;
@@ -103,18 +110,38 @@ public final class ProofChecker {
     return silentSources.isSilent(source);
   }
 
-  /** Starts to confirm the {@link #mapProofs} by reads that follow this call. Does not block. */
-  public PendingProofs startCheck(Catalog catalog, Set<TableName> tables, ClusterConfig config) {
-    return startCheck(getProofSet(catalog, tables, config).batches());
+  /**
+   * Starts to confirm the {@link #mapProofs}, by reads that began at most {@code maxStaleness}
+   * before this call. Does not block.
+   */
+  public PendingProofs startCheck(
+      Catalog catalog, Set<TableName> tables, ClusterConfig config, Duration maxStaleness) {
+    return startCheck(getProofSet(catalog, tables, config).batches(), maxStaleness);
   }
 
   PendingProofs startCheck(SourceProofs source) {
-    return startCheck(createBatches(List.of(source)));
+    return startCheck(createBatches(List.of(source)), Duration.ZERO);
   }
 
-  private PendingProofs startCheck(List<Batch> checkedBatches) {
-    return new PendingProofs(
-        Maps.toMap(checkedBatches, rounds::requestResult), membership, probe, silentSources);
+  private PendingProofs startCheck(List<Batch> checkedBatches, Duration maxStaleness) {
+    long nowNanos = System.nanoTime();
+    long maxAgeNanos = 0;
+    Map<Batch, CompletableFuture<BatchResponse>> responses = new HashMap<>();
+    for (Batch batch : checkedBatches) {
+      Long confirmationNanos = batch.confirmationNanos;
+      if (confirmationNanos == null
+          || maxStaleness.isZero()
+          || nowNanos - confirmationNanos >= maxStaleness.toNanos()) {
+        responses.put(batch, rounds.requestResult(batch));
+      } else {
+        maxAgeNanos = Math.max(maxAgeNanos, nowNanos - confirmationNanos);
+        if (nowNanos - batch.callNanos > maxStaleness.toNanos() / 2) {
+          // Renews the confirmation before a query must wait for it.
+          var _ = rounds.requestResult(batch);
+        }
+      }
+    }
+    return new PendingProofs(responses, maxAgeNanos, membership, probe, silentSources);
   }
 
   private ProofSet getProofSet(Catalog catalog, Set<TableName> tables, ClusterConfig config) {
@@ -177,6 +204,8 @@ public final class ProofChecker {
       return CompletableFuture.completedFuture(BatchResponse.UNKNOWN);
     }
     long sentEpochMillis = System.currentTimeMillis();
+    long sentNanos = System.nanoTime();
+    batch.callNanos = sentNanos;
     return callGateway(batch, !batch.isDefined)
         .thenCompose(response ->
             response.isBatchKnown()
@@ -184,6 +213,7 @@ public final class ProofChecker {
                 : callGateway(batch, true))
         .thenApply(response -> {
           batch.isDefined = response.isBatchKnown();
+          batch.confirmationNanos = response.isConfirmed() ? sentNanos : null;
           if (response.isBatchKnown()) {
             recordResponse(batch, response, sentEpochMillis);
           }

@@ -33,7 +33,7 @@ import java.util.function.Consumer;
  * journal/catalog-proof-batches.md.
  */
 public final class ProofReader {
-  /** A read takes about 0.2 ms, so this is 1% of one of the source's cores. */
+  /** A read takes 0.2 to 0.7 ms, so this is 1 to 4% of one of the source's cores. */
   private static final double MAX_ROUNDS_PER_SECOND = 50;
 
   /** How long a source may delay the answer for the others, beyond its round trip. */
@@ -68,6 +68,10 @@ public final class ProofReader {
       List<String> lateSources,
       List<String> disconnectedSources) {
     static final BatchResponse UNKNOWN = new BatchResponse(false, List.of(), List.of(), List.of());
+
+    boolean isConfirmed() {
+      return isBatchKnown && changedSources.isEmpty() && lateSources.isEmpty();
+    }
   }
 
   private record BatchKey(String sender, long incarnation, long batchId) {}

@@ -712,7 +712,8 @@ class CatalogServiceTest {
     waitUntil(
         () -> checker.mapProofs(service.getCatalog(), Set.of(ORDERS), config).containsKey("a"));
     Catalog catalog = service.getCatalog();
-    Supplier<PendingProofs> check = () -> checker.startCheck(catalog, Set.of(ORDERS), config);
+    Supplier<PendingProofs> check =
+        () -> checker.startCheck(catalog, Set.of(ORDERS), config, Duration.ZERO);
 
     long startNanos = System.nanoTime();
     List<PendingProofs> checks = new ArrayList<>();
@@ -729,6 +730,10 @@ class CatalogServiceTest {
     server.executeScript("a", "ALTER TABLE orders ADD weight int");
     assertThat(check.get().awaitResponses(_ -> false, new CancellationToken())).isEmpty();
     server.executeScript("a", "ALTER TABLE orders DROP CONSTRAINT orders_region_check");
+    PendingProofs staleCheck =
+        checker.startCheck(catalog, Set.of(ORDERS), config, Duration.ofHours(1));
+    assertThat(staleCheck.awaitResponses(_ -> false, new CancellationToken())).isEmpty();
+    assertThat(staleCheck.getAgeNanos()).isPositive();
     assertThatThrownBy(() -> check.get().awaitResponses(_ -> false, new CancellationToken()))
         .hasMessageContaining("was altered or dropped");
   }

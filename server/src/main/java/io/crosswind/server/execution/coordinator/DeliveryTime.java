@@ -18,7 +18,9 @@ final class DeliveryTime {
                 0,
                 Math.max(
                         linkWaitSeconds,
-                        ProofConfirmation.predictSeconds(query.request().query(), services))
+                        query.request().submitter().maxStalenessMillis() > 0
+                            ? 0
+                            : ProofConfirmation.predictSeconds(query.request().query(), services))
                     - prediction.seconds())
             + (isStored
                 ? predictCopySeconds(query.plan(), services.telemetry().getCostModel())

@@ -8,28 +8,31 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.source.PartitionProof;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Confirms, while an execution runs, the constraints by which its plans skip partitions. A source
  * that is unreachable keeps its last proof, so that it fails only the queries that read it. The
  * report of the others names that source and the time of its proof.
  */
-record ProofConfirmation(@Nullable PendingProofs proofs) {
-  static final ProofConfirmation NONE = new ProofConfirmation(null);
-
-  static ProofConfirmation start(AnalyzedQuery query, CoordinatorServices services) {
+record ProofConfirmation(PendingProofs proofs) {
+  static ProofConfirmation start(
+      AnalyzedQuery query, long maxStalenessMillis, CoordinatorServices services) {
     return new ProofConfirmation(
         services
             .catalogService()
             .getProofChecker()
-            .startCheck(query.catalog(), query.tables(), services.config().get()));
+            .startCheck(
+                query.catalog(),
+                query.tables(),
+                services.config().get(),
+                Duration.ofMillis(maxStalenessMillis)));
   }
 
   /**
@@ -77,10 +80,10 @@ record ProofConfirmation(@Nullable PendingProofs proofs) {
   /** See {@link PendingProofs#awaitResponses}. */
   List<SnapshotReport> awaitResponses(
       Predicate<String> hasReadSource, CancellationToken cancellation) {
-    return proofs == null ? List.of() : proofs.awaitResponses(hasReadSource, cancellation);
+    return proofs.awaitResponses(hasReadSource, cancellation);
   }
 
   Optional<String> findChangedSource() {
-    return Optional.ofNullable(proofs).flatMap(PendingProofs::findChangedSource);
+    return proofs.findChangedSource();
   }
 }

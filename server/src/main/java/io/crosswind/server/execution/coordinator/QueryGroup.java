@@ -30,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  * One plan, reservation and execution for one or more equal queries. Thread-safe.
  *
  * <p>The group accepts members only until it starts, so every snapshot and every confirmation of a
- * proof is later than every member's submission. It starts at once unless equal groups are running.
- * Each member reads the execution's spools at its own pace, and the last one releases them.
+ * proof is later than every member's submission, unless all members allow a stale proof. It starts
+ * at once unless equal groups are running. Each member reads the execution's spools at its own
+ * pace, and the last one releases them.
  */
 final class QueryGroup {
   /**
@@ -76,6 +77,7 @@ final class QueryGroup {
   private volatile long scheduledNanos = System.nanoTime();
   private double maxMemberCount = Double.POSITIVE_INFINITY;
   private long timeoutMillis;
+  private long maxStalenessMillis;
   private int joinedCount = 1;
   private int readerCount = 1;
   private int openCount = 1;
@@ -100,6 +102,7 @@ final class QueryGroup {
     this.reportRouter = reportRouter;
     user = request.user();
     timeoutMillis = QueryAttempt.limitTimeoutMillis(request.timeoutMillis(), services);
+    maxStalenessMillis = request.submitter().maxStalenessMillis();
     firstMember = new GroupMember(this, request, null, services);
   }
 
@@ -144,6 +147,7 @@ final class QueryGroup {
     joinedCount++;
     readerCount++;
     openCount++;
+    maxStalenessMillis = Math.min(maxStalenessMillis, request.submitter().maxStalenessMillis());
     timeoutMillis =
         Math.max(timeoutMillis, QueryAttempt.limitTimeoutMillis(request.timeoutMillis(), services));
     return Optional.of(
@@ -272,7 +276,10 @@ final class QueryGroup {
     writer.writeResult(
         morsels.stream().map(morsel -> morsel.reader().get()).toList(),
         snapshots,
-        started.startNanos() - TimeUnit.MILLISECONDS.toNanos(lagMillis));
+        started.startNanos()
+            - Math.max(
+                started.confirmation().proofs().getAgeNanos(),
+                TimeUnit.MILLISECONDS.toNanos(lagMillis)));
   }
 
   Optional<Run> findRun() {
@@ -337,7 +344,8 @@ final class QueryGroup {
       run.complete(
           new Run(
               execution,
-              ProofConfirmation.start(planned.query().request().query(), services),
+              ProofConfirmation.start(
+                  planned.query().request().query(), maxStalenessMillis, services),
               retryBudget,
               readerCount,
               startNanos));
