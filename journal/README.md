@@ -96,6 +96,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Importing and merging schemas](catalog-import.md)
 - [Sources that have grown apart](catalog-mapping.md)
 - [What the catalog may assume about a source](catalog-proofs.md)
+- [Confirming proofs: batches or leases](catalog-proof-batches.md)
+- [Large catalogs](catalog-large.md)
 - [A column that one source renames or drops](catalog-renamed-columns.md)
 - [Foreign keys in the catalog](catalog-foreign-keys.md)
 - [Stale and missing statistics](catalog-statistics.md)
