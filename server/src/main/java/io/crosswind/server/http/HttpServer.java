@@ -110,7 +110,7 @@ public final class HttpServer implements AutoCloseable {
               context ->
                   context
                       .contentType("text/plain; version=0.0.4; charset=utf-8")
-                      .result(metrics.scrape()));
+                      .result(metrics.scrape() + StatusMetrics.formatStatus(clusterStatus.get())));
           addQueryRoutes(config.routes, queries);
           ConsoleAssets.addRoutes(config.routes);
           addErrorHandlers(config.routes);

@@ -61,6 +61,12 @@ final class QueryMetrics {
     Metrics.counter("crosswind.queries", "state", state).increment();
     Metrics.counter("crosswind.user.source.seconds", "user", report.user())
         .increment((double) report.sourceMs() / 1e3);
+    for (StageReport stage : report.stages()) {
+      if (stage.computeSourceServerMillis() > 0) {
+        Metrics.counter("crosswind.source.seconds", "server", stage.site())
+            .increment(workShare * stage.computeSourceServerMillis() / 1e3);
+      }
+    }
     Metrics.counter("crosswind.plan.switches").increment(report.switches().size());
     for (SwitchReport planSwitch : report.switches()) {
       String kind = String.valueOf(planSwitch.kind()).toLowerCase(Locale.ROOT);

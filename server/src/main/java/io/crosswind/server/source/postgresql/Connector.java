@@ -192,6 +192,7 @@ record Connector(
     }
     PostgresConnection connection =
         logIn(abilities.isDirect() ? parameters : Map.of("application_name", applicationName));
+    ConnectionMetrics.recordConnection(server.name(), connection);
     List<Command> commands = new ArrayList<>();
     if (abilities.isDirect()) {
       commands.add(Command.of(DIRECT_CHECK_SQL));
