@@ -58,5 +58,6 @@ export function isFinal(query) {
 }
 
 export function formatError(error) {
-  return [`${error.message} (${error.sqlstate})`, error.detail, error.hint].filter(Boolean).join("\n");
+  const hint = error.hint?.replace(/^retry_after_ms=(\d+)$/, (_, millis) => `Try again in ${Math.ceil(millis / 1000)} s.`);
+  return [`${error.message} (${error.sqlstate})`, error.detail, hint].filter(Boolean).join("\n");
 }

@@ -9,11 +9,12 @@ const CAUSE_LABELS = {
   network: "network",
   node: "Crosswind node",
   planning: "planning",
+  earlier: "earlier attempts, which a failure ended",
   replaced: "replaced plans",
   pending: "not yet reported",
   delivery: "saving or sending the result",
 };
-const OPTIONAL_CAUSES = ["replaced", "pending"];
+const OPTIONAL_CAUSES = ["earlier", "replaced", "pending"];
 
 /** Stage numbers repeat in every query, so the selection names both. */
 let selectedStageKey = null;
@@ -96,7 +97,7 @@ function attributeTime(query, cluster, path, elapsedMs) {
     }
     coveredMs += durationMs;
   };
-  addInterval("planning", Math.min(...query.stages.map((stage) => stage.dispatch_ms ?? stage.start_ms)));
+  addInterval(query.attempt > 1 ? "earlier" : "planning", Math.min(...query.stages.map((stage) => stage.dispatch_ms ?? stage.start_ms)));
   path.toReversed().forEach((stage, index, stages) => {
     const [senderNode, receiverNode] = [stages[index - 1]?.node ?? query.node, stages[index + 1]?.node ?? query.node];
     const switchMs = query.switches.findLast((planSwitch) => planSwitch.at_ms <= stage.start_ms)?.at_ms ?? 0;

@@ -31,7 +31,9 @@ function storeEditorState() {
 
 function restoreEditorState() {
   const state = JSON.parse(sessionStorage.getItem("editor"));
-  if (state && performance.getEntriesByType("navigation")[0].type !== "navigate") {
+  const isReload = performance.getEntriesByType("navigation")[0].type !== "navigate";
+  // A link to a query shows that query's text.
+  if (state && (isReload || (!location.hash && ![state.savedSql, state.submission.sql].includes(state.text)))) {
     ({ text: sqlBox.value, savedSql, submission } = state);
   }
 }
@@ -73,6 +75,7 @@ async function submitQuery(selectQuery) {
   };
   selectQuery("");
   showStatus("submitting");
+  const hadFocus = document.activeElement === runButton;
   runButton.disabled = true;
   try {
     const { id } = await retryRequest(() => fetchJson("/v1/queries", request, SUBMIT_TIMEOUT_MS), showRetry);
@@ -82,6 +85,9 @@ async function submitQuery(selectQuery) {
     showSubmissionError(error, sql);
   }
   runButton.disabled = false;
+  if (hadFocus && [document.body, runButton].includes(document.activeElement)) {
+    runButton.focus();
+  }
 }
 
 function cancelQuery() {
@@ -113,14 +119,17 @@ export function showQueryInEditor(query) {
   } else if (query.error) {
     showStatus(formatError(query.error), "error");
   } else {
-    showStatus(`${formatCount(query.row_count)} rows in ${formatDuration(query.actual_ms)}`);
+    showStatus(`${formatCount(query.row_count)} ${query.row_count === 1 ? "row" : "rows"} in ${formatDuration(query.actual_ms)}`);
   }
 }
 
-export function insertSql(text) {
-  sqlBox.setRangeText(text, sqlBox.selectionStart, sqlBox.selectionEnd, "end");
-  showResultCaption();
+/** `isStatement` puts the text on a line of its own. */
+export function insertSql(text, isStatement = false) {
+  const prefix = sqlBox.value.slice(0, sqlBox.selectionStart);
+  const separator = isStatement ? (/[^\n]$/.test(prefix) ? "\n" : "") : /[\w")*]$/.test(prefix) ? " " : "";
   sqlBox.focus();
+  // No other way to change the text keeps the undo history.
+  document.execCommand("insertText", false, separator + text);
 }
 
 export function initializeEditor(selectQuery) {

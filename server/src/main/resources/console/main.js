@@ -12,6 +12,7 @@ import { initializeTables } from "./tables.js";
 const REFRESH_INTERVAL_MS = 1000;
 const QUERY_WAIT_MS = 400;
 const LISTED_QUERY_COUNT = 200;
+const MAX_NAMED_COUNT = 3;
 
 let cluster = { nodes: [], servers: [], links: [] };
 let queries = [];
@@ -31,6 +32,11 @@ function selectQuery(id) {
   } else {
     location.replace(`#${id}`);
   }
+}
+
+function showListedQuery(id) {
+  selectQuery(id);
+  scrollTo(0, 0);
 }
 
 function sleep(milliseconds) {
@@ -54,7 +60,7 @@ function renderQueries() {
           createOptionalCell(query.plan_switches),
           createHtml("td", { class: "code" }, query.sql.slice(0, 300)),
         ],
-        { "data-key": query.id, class: query.id === getSelectedId() ? "selected" : "", onSelect: () => selectQuery(query.id) },
+        { "data-key": query.id, class: query.id === getSelectedId() ? "selected" : "", onSelect: () => showListedQuery(query.id) },
       ),
     );
   const header = ["Submitted", "User", "State", "Estimated", "Actual", "Rows", "Switches", "SQL"];
@@ -62,12 +68,20 @@ function renderQueries() {
   renderAccuracy(queries, selectQuery);
 }
 
+function formatExceptions(texts) {
+  const shown = texts.length > MAX_NAMED_COUNT ? [...texts.slice(0, MAX_NAMED_COUNT), "…"] : texts;
+  return shown.length > 0 ? ` (${shown.join(", ")})` : "";
+}
+
 function renderCluster() {
   const aliveCount = cluster.nodes.filter((node) => node.state === "alive").length;
   const reachableCount = cluster.servers.filter((server) => server.is_reachable).length;
+  const otherNodes = cluster.nodes.filter((node) => node.state !== "alive").map((node) => `${node.id} is ${node.state}`);
+  const otherServers = cluster.servers.filter((server) => !server.is_reachable).map((server) => `not ${server.name}`);
   updateContent(
     "cluster-summary",
-    `${aliveCount} of ${cluster.nodes.length} nodes up · ${reachableCount} of ${cluster.servers.length} source servers reachable`,
+    `${aliveCount} of ${cluster.nodes.length} nodes up${formatExceptions(otherNodes)} · `,
+    `${reachableCount} of ${cluster.servers.length} source servers reachable${formatExceptions(otherServers)}`,
   );
   renderMap(cluster);
 }
@@ -108,6 +122,10 @@ async function followSelection() {
   const [id, selection] = [getSelectedId(), ++selectionCount];
   renderQueries();
   showSelection(null, id ? "Loading." : "Run a query, or select one from the list.");
+  if (id && !/^\w+$/.test(id)) {
+    showSelection(null, `${id} is not a query ID.`);
+    return;
+  }
   for (let waitMs = 0; id && selection === selectionCount; waitMs = QUERY_WAIT_MS) {
     try {
       const query = await fetchJson(`${getQueryPath(id)}?wait_ms=${waitMs}`);
@@ -127,6 +145,10 @@ async function followSelection() {
   }
 }
 
+// The fragment is the selection, so these cannot be links.
+document.querySelectorAll("nav button").forEach((button) =>
+  button.addEventListener("click", () => document.getElementById(button.dataset.target).focus()),
+);
 initializeEditor(selectQuery);
 initializeTables();
 addEventListener("pointerdown", () => (isPointerDown = true));

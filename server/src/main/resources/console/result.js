@@ -3,13 +3,17 @@
 import { fetchJson, getQueryPath, retryRequest } from "./api.js";
 import { createHtml, createRow, formatCount, updateContent } from "./dom.js";
 
-const VIEW_ROW_COUNT = 500;
+const MAX_VIEW_ROW_COUNT = 500;
+
+/** A browser takes seconds to lay out many more cells. */
+const MAX_VIEW_CELL_COUNT = 15000;
 const MAX_SHOWN_VALUE_LENGTH = 2000;
 const PAGE_TIMEOUT_MS = 120000;
 
-const [pager, previousButton, nextButton, downloadLink] = ["pager", "previous-rows", "next-rows", "download"].map((id) =>
+const [pager, firstButton, previousButton, nextButton] = ["pager", "first-rows", "previous-rows", "next-rows"].map((id) =>
   document.getElementById(id),
 );
+const downloadLinks = { csv: document.getElementById("download"), csv_raw: document.getElementById("download-raw") };
 
 /**
  * The shown result, or null: its query, the cursor and first row index of each known page of the
@@ -56,11 +60,12 @@ async function showRows(firstIndex) {
   if (state.isLoading) {
     return;
   }
-  const endIndex = Math.min(firstIndex + VIEW_ROW_COUNT, state.query.row_count);
   const rows = [];
   state.isLoading = true;
   try {
-    let page;
+    let page = await loadPage(state, firstIndex);
+    state.viewRowCount = Math.min(MAX_VIEW_ROW_COUNT, Math.ceil(MAX_VIEW_CELL_COUNT / page.columns.length));
+    const endIndex = Math.min(firstIndex + state.viewRowCount, state.query.row_count);
     do {
       page = await loadPage(state, firstIndex + rows.length);
       rows.push(...page.rows.slice(firstIndex + rows.length - page.start.rowIndex, endIndex - page.start.rowIndex));
@@ -72,7 +77,7 @@ async function showRows(firstIndex) {
       document.getElementById("result").parentElement.scrollTop = 0;
       const range = `${formatCount(Math.min(firstIndex + 1, endIndex))} to ${formatCount(endIndex)}`;
       updateContent("row-range", `Rows ${range} of ${formatCount(state.query.row_count)}`);
-      previousButton.disabled = firstIndex === 0;
+      firstButton.disabled = previousButton.disabled = firstIndex === 0;
       nextButton.disabled = endIndex === state.query.row_count;
       pager.hidden = false;
     }
@@ -91,7 +96,10 @@ export function showResultOf(query) {
   pager.hidden = true;
   result = query?.state === "succeeded" ? { query, pageStarts: [{ cursor: null, rowIndex: 0 }] } : null;
   if (result) {
-    downloadLink.href = new URL(`${getQueryPath(query.id)}/results?format=csv`, location.origin);
+    for (const [format, link] of Object.entries(downloadLinks)) {
+      link.href = new URL(`${getQueryPath(query.id)}/results?format=${format}`, location.origin);
+    }
+    showMessage("Loading the rows.");
     showRows(0);
   }
 }
@@ -99,16 +107,24 @@ export function showResultOf(query) {
 /** A browser saves an error response as a file, so the first page is read before the download. */
 async function startDownload(event) {
   event.preventDefault();
-  const link = createHtml("a", { href: downloadLink.href, download: "" });
-  updateContent("download-error");
+  const state = result;
+  if (state.isStartingDownload) {
+    return;
+  }
+  const link = createHtml("a", { href: event.currentTarget.href, download: "" });
+  state.isStartingDownload = true;
+  updateContent("download-error", createHtml("span", { class: "legend" }, "Starting the download."));
   try {
-    await fetchJson(`${getQueryPath(result.query.id)}/results`, {}, PAGE_TIMEOUT_MS);
+    await fetchJson(`${getQueryPath(state.query.id)}/results`, {}, PAGE_TIMEOUT_MS);
     link.click();
+    updateContent("download-error");
   } catch (error) {
     updateContent("download-error", error.message);
   }
+  state.isStartingDownload = false;
 }
 
-downloadLink.addEventListener("click", startDownload);
-previousButton.addEventListener("click", () => showRows(result.firstIndex - VIEW_ROW_COUNT));
-nextButton.addEventListener("click", () => showRows(result.firstIndex + VIEW_ROW_COUNT));
+Object.values(downloadLinks).forEach((link) => link.addEventListener("click", startDownload));
+firstButton.addEventListener("click", () => showRows(0));
+previousButton.addEventListener("click", () => showRows(result.firstIndex - result.viewRowCount));
+nextButton.addEventListener("click", () => showRows(result.firstIndex + result.viewRowCount));

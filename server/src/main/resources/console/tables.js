@@ -10,9 +10,9 @@ const LIST_TIMEOUT_MS = 30000;
 const filterBox = document.getElementById("table-filter");
 let tables = [];
 
-function createName(sqlName) {
+function createName(sqlName, isStatement = false) {
   const button = createHtml("button", {}, sqlName);
-  button.onclick = () => insertSql(sqlName);
+  button.onclick = () => insertSql(sqlName, isStatement);
   return button;
 }
 
@@ -20,7 +20,7 @@ function createEntry(table) {
   const columns = table.columns.map((column) =>
     createHtml("li", {}, createName(column.sql_name), " ", createHtml("span", { class: "legend" }, column.type)),
   );
-  const preview = createHtml("li", {}, createName(`SELECT * FROM ${table.sql_name} LIMIT 100`));
+  const preview = createHtml("li", {}, createName(`SELECT * FROM ${table.sql_name} LIMIT 100`, true));
   return createHtml(
     "details",
     { "data-key": table.sql_name },
@@ -43,12 +43,17 @@ function renderTables() {
   );
 }
 
+function showError(text) {
+  updateContent("tables", createHtml("p", { class: "error" }, text));
+}
+
 async function loadTables() {
   try {
-    ({ tables } = await retryRequest(() => fetchJson("/v1/tables", {}, LIST_TIMEOUT_MS), () => {}));
+    const showRetry = (error) => tables.length === 0 && showError(`${error.message} Retrying.`);
+    ({ tables } = await retryRequest(() => fetchJson("/v1/tables", {}, LIST_TIMEOUT_MS), showRetry));
     renderTables();
   } catch (error) {
-    updateContent("tables", createHtml("p", { class: "error" }, error.message));
+    showError(error.message);
   }
 }
 

@@ -85,6 +85,8 @@ class ConsoleTest {
 
   @AfterEach
   void assertNoScriptError() {
+    // A draft would outlast the test.
+    browser.findElement(By.id("sql")).clear();
     assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
         .map(LogEntry::getMessage)
         .allMatch(message -> message.contains("Failed to load resource"));
@@ -301,6 +303,61 @@ class ConsoleTest {
         .startsWith(
             "80% of the time: network, mostly between eu and us through ap, after 190 ms of replaced work at slow")
         .contains("planning 10 ms");
+  }
+
+  @Test
+  void attributesTheTimeBeforeATakeoverToTheFailure() {
+    Object verdict =
+        browser.executeScript(
+            """
+            const stage = { id: 1, site: "db", node: "n1", inputs: [], is_in_final_plan: true, start_ms: 900, queue_ms: 0, source_ms: 100, network_ms: 0, actual_ms: 100 };
+            const query = { id: "q", node: "n0", attempt: 2, state: "succeeded", elapsed_ms: 1000, stages: [stage], switches: [] };
+            return import("/console/detail.js").then(({ renderDetail }) => {
+              renderDetail(query, { nodes: [], servers: [], links: [] });
+              return document.getElementById("verdict").textContent;
+            });
+            """);
+    assertThat(verdict).asString().startsWith("90% of the time: earlier attempts");
+  }
+
+  @Test
+  void namesDeadNodeAndUnreachableServer() {
+    browser.executeScript(
+        """
+        const send = fetch;
+        const servers = [{ name: "crm", region: "us", is_reachable: false }];
+        window.fetch = async (url, options) =>
+          url.pathname === "/v1/cluster" ? Response.json({ nodes: [{ id: "n7", region: "us", state: "dead" }], servers, links: [] }) : send(url, options);
+        """);
+    waitForText("cluster-summary", "(n7 is dead) · 0 of 1 source servers reachable (not crm)");
+  }
+
+  @Test
+  void insertionCanBeUndoneAndDraftSurvivesThePlainAddress() {
+    WebElement box = browser.findElement(By.id("sql"));
+    box.clear();
+    box.sendKeys("SELECT 1");
+    waitForText("tables", "sales.orders");
+    browser.findElement(By.cssSelector("#tables summary")).click();
+    browser
+        .findElement(By.xpath("//details[@open]//button[starts-with(text(), 'SELECT')]"))
+        .click();
+    assertThat(box.getDomProperty("value")).startsWith("SELECT 1\nSELECT * FROM");
+    box.sendKeys(Keys.chord(Keys.CONTROL, "z"));
+    assertThat(box.getDomProperty("value")).isEqualTo("SELECT 1");
+
+    openPage("analyst", 0, "");
+    assertThat(browser.findElement(By.id("sql")).getDomProperty("value")).isEqualTo("SELECT 1");
+  }
+
+  @Test
+  void showsFewerRowsOfAWideResultAndReachesEachPaneByKeyboard() {
+    runSql("SELECT %s id FROM orders WHERE id <= 400".formatted("1,".repeat(99)));
+    waitForText("row-range", "Rows 1 to 150 of 400");
+    assertThat(browser.switchTo().activeElement().getDomAttribute("id")).isEqualTo("run");
+    waitForText("queries", "SELECT 1,1,");
+    browser.findElement(By.xpath("//nav/button[text()='Recent']")).sendKeys(Keys.ENTER);
+    assertThat(browser.switchTo().activeElement().getDomAttribute("id")).isEqualTo("queries-panel");
   }
 
   @Test
