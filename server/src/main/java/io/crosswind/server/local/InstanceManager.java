@@ -7,6 +7,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.PeriodicTask;
 import io.crosswind.server.local.process.LocalOptions;
@@ -23,6 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +53,7 @@ final class InstanceManager implements AutoCloseable {
   private Set<String> configuredViewNames = Set.of();
   private Map<String, List<String>> savedInputNames = Map.of();
   private volatile @Nullable LocalInstance instance;
+  private volatile Predicate<TableName> hidesRows = _ -> false;
   private boolean isClosed;
 
   InstanceManager(LocalOptions options) {
@@ -81,7 +84,7 @@ final class InstanceManager implements AutoCloseable {
       if (hasSameViews && current.schema.catalog().schemaVersion() == catalog.schemaVersion()) {
         current.schema =
             current.schema.withCatalog(LocalProfiles.applyProfile(catalog, current.profile));
-        current.installer.updateRowCounts(catalog);
+        current.installer.updateRowCounts(catalog, hidesRows);
         return current;
       }
       return changeSchema(current, catalog);
@@ -95,6 +98,7 @@ final class InstanceManager implements AutoCloseable {
     }
     try {
       current.changeSchema(catalog, viewDefinitions, configuredViewNames, savedInputNames);
+      current.installer.updateRowCounts(catalog, hidesRows);
       return current;
     } catch (QueryException failure) {
       LOGGER.warn("cannot change the logical schema in place; restarting", failure);
@@ -102,6 +106,10 @@ final class InstanceManager implements AutoCloseable {
     } finally {
       isChangingTypes = false;
     }
+  }
+
+  void hideRowCounts(Predicate<TableName> condition) {
+    hidesRows = condition;
   }
 
   long getTypeChangeCount() {
@@ -210,6 +218,7 @@ final class InstanceManager implements AutoCloseable {
               configuredViewNames,
               savedInputNames,
               options.timeZone());
+      started.installer.updateRowCounts(catalog, hidesRows);
       instance = started;
       return started;
     } catch (RuntimeException failure) {

@@ -136,6 +136,11 @@ public final class LocalDatabase implements AutoCloseable {
     instances.addSetupStatement(sql);
   }
 
+  /** From the next installation on, {@code pg_class} has no row count for the matching tables. */
+  public void hideRowCounts(Predicate<TableName> condition) {
+    instances.hideRowCounts(condition);
+  }
+
   /** Sets which tables {@code information_schema} shows to each user. The default is all. */
   public void setGrants(Function<String, Predicate<NamedRelation>> grantsByUser) {
     grants = grantsByUser;

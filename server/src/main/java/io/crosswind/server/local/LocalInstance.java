@@ -66,7 +66,6 @@ final class LocalInstance {
                 configuredViewNames,
                 savedInputNames)
             .withViewColumns();
-    installer.updateRowCounts(catalog);
     analyses = new AnalysisCache(analyzer, new LiteralConverter(server));
   }
 
@@ -84,7 +83,6 @@ final class LocalInstance {
             .installSchema(localCatalog, views, configuredViewNames, savedInputNames)
             .withViewColumns();
     pendingCatalog = null;
-    installer.updateRowCounts(catalog);
     analyses = new AnalysisCache(analyzer, new LiteralConverter(server));
   }
 

@@ -36,6 +36,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -193,15 +194,22 @@ public final class SchemaInstaller {
             connection -> server.runCancellingBlockers(connection, () -> connection.execute(sql))));
   }
 
-  /** Shows the sources' row counts as {@code reltuples}, which browsing tools read. */
-  public void updateRowCounts(Catalog catalog) {
+  /**
+   * Shows the sources' row counts as {@code reltuples}, which browsing tools read. A table that
+   * {@code hidesRows} gets -1, PostgreSQL's value for an unknown count.
+   */
+  public void updateRowCounts(Catalog catalog, Predicate<TableName> hidesRows) {
     Map<String, Long> changed = new HashMap<>();
     catalog
         .tables()
         .forEach((name, table) -> {
           Long rowCount =
-              Math.round(
-                  table.partitions().stream().mapToDouble(part -> part.table().rowCount()).sum());
+              hidesRows.test(name)
+                  ? -1
+                  : Math.round(
+                      table.partitions().stream()
+                          .mapToDouble(part -> part.table().rowCount())
+                          .sum());
           if (installedTables.containsKey(name)
               && !rowCount.equals(rowCounts.put(name, rowCount))) {
             changed.put(SqlText.quoteTableName(name), rowCount);

@@ -87,6 +87,10 @@ public final class ViewCatalog {
     this.accessControl = accessControl;
     migration = new ViewMigration(database, store, this::selectSavedViews);
     store.addListener(this::installViews);
+    database.hideRowCounts(table ->
+        table.schema().equals(SCHEMA)
+            && config.get().policies().stream()
+                .anyMatch(policy -> policy.table().equals(table.name())));
     database.setGrants(name -> {
       Optional<User> user = accessControl.findUser(name);
       // The node's own statements have no user, and may run while a schema is being installed.

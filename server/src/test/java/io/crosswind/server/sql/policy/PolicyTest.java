@@ -106,6 +106,13 @@ class PolicyTest {
   }
 
   @Test
+  void catalogHasNoRowCountOfATableWithPolicies() {
+    String sql = "SELECT reltuples FROM pg_class WHERE oid = '%s'::regclass";
+    assertThat(runQuery("low", sql.formatted("orders"))).isEqualTo("-1");
+    assertThat(Long.parseLong(runQuery("low", sql.formatted("sales.orders")))).isPositive();
+  }
+
+  @Test
   void filterReadsItsOwnTablesWhateverTheSessionDefines() {
     String sql = "SELECT DISTINCT customer_id FROM public.orders";
     assertThat(runQuery("owner7", "SELECT count(*) FROM customers")).isEqualTo("0");
