@@ -248,10 +248,16 @@ class PlanChoiceTest {
                     each instanceof Relation.Limit limit
                         && !limit.offset().equals(Relation.Limit.NO_OFFSET)
                         && limit.order().size() < limit.columns().size()));
-    assertThat(listKeyProducers(createPlan(sql.formatted("price")), "far1"))
+    assertThat(createPlan(sql.formatted("price")).stages())
         .as("no order separates 1.0 from 1.00")
-        .noneMatch(stage ->
-            stage.site().equals(new Site.Node("far", 0)) && evaluates(stage, Relation.Limit.class));
+        .filteredOn(stage ->
+            stage.operation() instanceof Operation.Evaluate evaluation
+                && Relations.contains(
+                    evaluation.relation(),
+                    each ->
+                        each instanceof Relation.Limit limit
+                            && !limit.offset().equals(Relation.Limit.NO_OFFSET)))
+        .hasSize(1);
   }
 
   @Test
