@@ -187,20 +187,27 @@ public final class Replanner {
         continue;
       }
       StageProgress reported = dispatched.progress();
-      // A stage without inputs waits only until its first report arrives.
+      // Without inputs, a stage that seems not to have started has its reports in transit.
       boolean isUnreported =
-          reported.state() == StageProgress.State.WAITING && stage.inputs().isEmpty();
+          stage.inputs().isEmpty()
+              && (reported.state() == StageProgress.State.WAITING
+                  || reported.state() == StageProgress.State.QUEUED);
       if (!isUnreported && reported.state() != StageProgress.State.RUNNING) {
         continue;
       }
+      double roundTripSeconds =
+          2
+              * costModel.predictTransferSeconds(
+                  costModel.getCoordinatorNode(), stage.site().node(), 0);
       double remainingSeconds =
           costModel.getLoad(stage.site()).predictSeconds(stage.work().expected())
-              - (isUnreported ? reported.inputWaitSeconds() : reported.executionSeconds());
-      // A stage that is overdue by more than the round trip was underestimated, or has stalled.
-      if (Math.abs(remainingSeconds)
-          < 2
-              * costModel.predictTransferSeconds(
-                  costModel.getCoordinatorNode(), stage.site().node(), 0)) {
+              - (isUnreported
+                  ? reported.inputWaitSeconds() + reported.queueSeconds()
+                  : reported.executionSeconds());
+      // A stage that is more overdue was underestimated, or has stalled. An unreported one has also
+      // waited for its assignment, and its reports may queue behind its rows.
+      if (remainingSeconds < roundTripSeconds
+          && -remainingSeconds < (isUnreported ? 4 : 1) * roundTripSeconds) {
         endingIds.add(stage.id());
       }
     }

@@ -80,6 +80,14 @@ final class Conditions {
           changeLinks(
               server, normal -> normal.withMegabitsPerSecond(normal.megabitsPerSecond() / 50));
       case LINK_LOSES_2_PERCENT -> changeLinks(server, normal -> normal.withLossPercent(2));
+      case LINK_CLIFF ->
+          changeLinks(
+              server,
+              normal ->
+                  normal
+                      .withMegabitsPerSecond(normal.megabitsPerSecond() / 50)
+                      .withRttMillis(normal.rttMillis() + 200)
+                      .withLossPercent(2));
       case LINK_OUTAGE -> changeLinks(server, normal -> normal.withLossPercent(100));
     }
   }

@@ -16,10 +16,17 @@ enum Event {
 
   LINK_DROPS_TO_2_PERCENT,
   LINK_LOSES_2_PERCENT,
+
+  /** 2% of the bandwidth, with 200 ms more delay and 2% loss. */
+  LINK_CLIFF,
+
   LINK_OUTAGE;
 
   boolean changesLink() {
-    return this == LINK_DROPS_TO_2_PERCENT || this == LINK_LOSES_2_PERCENT || this == LINK_OUTAGE;
+    return this == LINK_DROPS_TO_2_PERCENT
+        || this == LINK_LOSES_2_PERCENT
+        || this == LINK_CLIFF
+        || this == LINK_OUTAGE;
   }
 
   /** Returns whether the event's conditions last, so that a query can start under them. */

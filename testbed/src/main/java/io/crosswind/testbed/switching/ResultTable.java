@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 final class ResultTable {
   private static final double LIMIT_FACTOR = 1.3;
   private static final double LIMIT_SECONDS = 0.5;
+  private static final double MAX_LOSS_FACTOR = 1.5;
 
   /** The column of a query that starts when the conditions or row counts are already known. */
   static final String KNOWN = "KNOWN";
@@ -56,6 +58,44 @@ final class ResultTable {
             .flatMap(cells -> cells)
             .toArray());
     runs.rowMap().forEach((caseName, row) -> System.out.printf(format, formatRow(caseName, row)));
+    formatGains().forEach(System.out::println);
+  }
+
+  /**
+   * Returns each case's gain over static plans, and then the totals. An unfinished run counts as
+   * its timeout.
+   */
+  List<String> formatGains() {
+    List<String> lines = new ArrayList<>();
+    double adaptiveTotal = 0;
+    double staticTotal = 0;
+    int lossCount = 0;
+    for (var entry : runs.rowMap().entrySet()) {
+      List<Run> adaptiveRuns = entry.getValue().get(Mode.ADAPTIVE.name());
+      List<Run> staticRuns = entry.getValue().get(Mode.STATIC.name());
+      if (adaptiveRuns != null && staticRuns != null) {
+        double adaptiveSeconds = findMedian(adaptiveRuns).seconds();
+        double staticSeconds = findMedian(staticRuns).seconds();
+        adaptiveTotal += adaptiveSeconds;
+        staticTotal += staticSeconds;
+        lossCount += adaptiveSeconds > MAX_LOSS_FACTOR * staticSeconds + LIMIT_SECONDS ? 1 : 0;
+        lines.add(
+            String.format(
+                Locale.ROOT, "%-38s gains %.2fx", entry.getKey(), staticSeconds / adaptiveSeconds));
+      }
+    }
+    if (!lines.isEmpty()) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "%.0f%% of the static plans' total time; %d of %d cases over %.1f times their static time plus %.1f s",
+              100 * adaptiveTotal / staticTotal,
+              lossCount,
+              lines.size(),
+              MAX_LOSS_FACTOR,
+              LIMIT_SECONDS));
+    }
+    return lines;
   }
 
   static Object[] formatRow(String caseName, Map<String, List<Run>> row) {

@@ -37,4 +37,17 @@ class ResultTableTest {
 
     assertThat(ResultTable.formatRow("cut", runs)).endsWith("unknown", "unknown");
   }
+
+  @Test
+  void sumsGainsAndCountsLossesAgainstStaticPlans() {
+    var table = new ResultTable();
+    table.addRun("won", "ADAPTIVE", new Run(2, true, 1, 0, 0, 0));
+    table.addRun("won", "STATIC", new Run(9, true, 0, 0, 0, 0));
+    table.addRun("lost", "ADAPTIVE", new Run(3, true, 1, 0, 0, 0));
+    table.addRun("lost", "STATIC", new Run(1, true, 0, 0, 0, 0));
+
+    assertThat(table.formatGains().getFirst()).endsWith("gains 4.50x");
+    assertThat(table.formatGains().getLast())
+        .startsWith("50% of the static plans' total time; 1 of 2 cases");
+  }
 }
