@@ -19,11 +19,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gives an execution's {@link Replanner} its clock, its observations and a core. Not thread-safe.
  */
 final class PlanReviewer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PlanReviewer.class);
   private static final Timer REVIEW_TIME =
       Timer.builder("crosswind.plan.review")
           .description("Time to review a running plan, with the search for a better one")
@@ -45,6 +48,7 @@ final class PlanReviewer {
   private final FormRacer formRacer;
   private final long startNanos = System.nanoTime();
   private double nextQueuedReviewSeconds;
+  private boolean hasFailedSearch;
 
   PlanReviewer(
       PlannedQuery query,
@@ -115,6 +119,7 @@ final class PlanReviewer {
    */
   Optional<PlanSwitch> findSwitch() {
     if (runningPlan.isFinal()
+        || hasFailedSearch
         || !query.allowsSwitches(services.config().get().planner())
         || !replanner
             .getSchedule()
@@ -188,6 +193,14 @@ final class PlanReviewer {
     } catch (QueryException noPlan) {
       // No new plan exists while a source is unreachable, but the running one may not need it
       // again.
+      return Optional.empty();
+    } catch (RuntimeException failure) {
+      // A race that has begun may be half dispatched, and a forced plan is there to show defects.
+      if (hedgeRace.isRunning() || query.request().options().isPlanForced()) {
+        throw failure;
+      }
+      LOGGER.error("the search for another plan failed; the query keeps its plan", failure);
+      hasFailedSearch = true;
       return Optional.empty();
     }
   }
