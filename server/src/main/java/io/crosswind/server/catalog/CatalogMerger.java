@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.crosswind.planner.error.QueryError;
@@ -65,10 +67,15 @@ final class CatalogMerger {
         states.put(source, state.applySamples().markMappedTables(config, source)));
     Map<String, SourceSchema> schemas = new LinkedHashMap<>();
     Map<TableName, SourceTable> storedTables = new LinkedHashMap<>();
+    Table<String, TableName, SourceTable> tablesBySource = HashBasedTable.create();
     for (SourceConfig source : config.sources()) {
       SourceState state = states.get(source.name());
       if (state != null && state.schema() != null) {
         schemas.put(source.name(), state.schema());
+        state
+            .schema()
+            .tables()
+            .forEach(table -> tablesBySource.put(source.name(), table.name(), table));
         state
             .bindings()
             .mapAliases(state.schema())
@@ -90,7 +97,7 @@ final class CatalogMerger {
     for (TableConfig table : config.tables()) {
       var name = new TableName(PUBLIC_SCHEMA, table.name());
       try {
-        var merger = new PartitionMerger(table, states, types);
+        var merger = new PartitionMerger(table, states, tablesBySource, types);
         tables.put(name, merger.mergeTable(name));
         List<String> pendingSources = merger.listSourcesWithUnknownTypes();
         if (!pendingSources.isEmpty()) {
@@ -122,7 +129,7 @@ final class CatalogMerger {
             types.listTypes(),
             types.listCollationDefinitions(),
             unavailableTables,
-            foreignKeys);
+            foreignKeys.hashCode());
     return new Catalog(
             hashSchema(definitions, tables.values()),
             locale,

@@ -28,14 +28,16 @@ final class ForeignKeyMerger {
   private record Part(LogicalTable table, SourceTable stored) {
     /** Omits the columns that the logical table lacks or computes. */
     List<String> renameColumns(List<String> storedNames) {
-      return storedNames.stream()
-          .flatMap(storedName ->
-              table.columns().stream()
-                  .map(Column::name)
-                  .filter(name -> isReadFrom(name, storedName))
-                  .findFirst()
-                  .stream())
-          .toList();
+      List<String> names = new ArrayList<>();
+      for (String storedName : storedNames) {
+        for (Column column : table.columns()) {
+          if (isReadFrom(column.name(), storedName)) {
+            names.add(column.name());
+            break;
+          }
+        }
+      }
+      return names;
     }
 
     private boolean isReadFrom(String name, String storedName) {
@@ -102,9 +104,11 @@ final class ForeignKeyMerger {
     for (ForeignKey key : storedKeys.get(new StoredName(source, part.stored().name()))) {
       List<String> columns = part.renameColumns(key.columns());
       for (Part referenced : partsByStoredName.get(new StoredName(source, key.referencedTable()))) {
+        if (!referenced.table().name().schema().equals(part.table().name().schema())) {
+          continue;
+        }
         List<String> referencedColumns = referenced.renameColumns(key.referencedColumns());
-        if (referenced.table().name().schema().equals(part.table().name().schema())
-            && columns.size() == key.columns().size()
+        if (columns.size() == key.columns().size()
             && referencedColumns.size() == columns.size()
             && Set.copyOf(referencedColumns).equals(Set.copyOf(referenced.table().primaryKey()))) {
           keys.add(

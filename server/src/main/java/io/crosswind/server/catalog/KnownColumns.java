@@ -10,6 +10,7 @@ import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
@@ -90,7 +90,7 @@ public record KnownColumns(
       TableConfig table, TableConfig.Partition configured, SourceTable stored) {
     TableConfig.Partition partition = selectCandidates(table, configured, stored);
     Set<String> lostNames =
-        new TreeSet<>(namesByTable.getOrDefault(SqlText.quoteTableName(stored.name()), List.of()));
+        new HashSet<>(namesByTable.getOrDefault(SqlText.quoteTableName(stored.name()), List.of()));
     Set<String> candidateNames = listCandidateNames(partition);
     lostNames.addAll(candidateNames);
     stored.columns().forEach(column -> lostNames.remove(column.name()));
@@ -122,6 +122,9 @@ public record KnownColumns(
    */
   TableConfig.Partition resolveMappings(
       TableConfig table, TableConfig.Partition configured, SourceTable stored) {
+    if (configured.columns().isEmpty() && configured.candidateColumns().isEmpty()) {
+      return configured;
+    }
     Map<String, String> columns =
         new LinkedHashMap<>(selectCandidates(table, configured, stored).columns());
     mapLostColumns(table, configured, stored)
@@ -132,6 +135,9 @@ public record KnownColumns(
 
   /** Returns the stored names in the lists of {@code partition}. */
   static Set<String> listCandidateNames(TableConfig.Partition partition) {
+    if (partition.candidateColumns().isEmpty()) {
+      return Set.of();
+    }
     return partition.candidateColumns().values().stream()
         .flatMap(List::stream)
         .flatMap(sql -> findIdentifier(sql).stream())

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Table;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -33,6 +34,7 @@ final class PartitionMerger {
 
   private final TableConfig config;
   private final Map<String, SourceState> states;
+  private final Table<String, TableName, SourceTable> storedTables;
   private final TypeMerger types;
   private final TypeWidening widening;
 
@@ -56,7 +58,13 @@ final class PartitionMerger {
    */
   private final Set<String> undescribedSources = new HashSet<>();
 
-  PartitionMerger(TableConfig config, Map<String, SourceState> states, TypeMerger types) {
+  /** {@code storedTables} has the tables of {@code states}, by source and name. */
+  PartitionMerger(
+      TableConfig config,
+      Map<String, SourceState> states,
+      Table<String, TableName, SourceTable> storedTables,
+      TypeMerger types) {
+    this.storedTables = storedTables;
     this.config = config;
     this.states = states;
     this.types = types;
@@ -69,7 +77,10 @@ final class PartitionMerger {
       SourceState state = states.get(partition.source());
       if (state != null && state.schema() != null) {
         Optional<SourceTable> stored =
-            state.bindings().findTableName(partition).flatMap(state.schema()::findTable);
+            state
+                .bindings()
+                .findTableName(partition)
+                .map(storedTables.row(partition.source())::get);
         if (stored.isPresent()) {
           imported.put(partition.source(), resolvePartition(partition, state, stored.get()));
         } else {

@@ -75,7 +75,7 @@ final class ForeignKeyInstaller {
 
   /** A failure omits the new keys until the next change, and affects no query. */
   void installKeys(List<ForeignKey> keys) {
-    removeKeys(Predicate.not(Set.copyOf(keys)::contains));
+    removeKeys(Predicate.not(new HashSet<>(keys)::contains));
     List<ForeignKey> newKeys = keys.stream().filter(key -> !installedKeys.contains(key)).toList();
     try {
       executeForKeys(INSERT_SQL, newKeys);
