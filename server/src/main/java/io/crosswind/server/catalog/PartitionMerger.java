@@ -13,6 +13,7 @@ import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.source.PartitionGuard;
@@ -30,8 +31,6 @@ import java.util.stream.Collectors;
 
 /** Derives one configured table from its sources' tables. */
 final class PartitionMerger {
-  private static final String PLACEHOLDER_SCHEMA = "pg_not_imported";
-
   private final TableConfig config;
   private final Map<String, SourceState> states;
   private final Table<String, TableName, SourceTable> storedTables;
@@ -401,7 +400,7 @@ final class PartitionMerger {
             ? found.createTable(columns, widening)
             : new SourceTable(
                 source,
-                new TableName(PLACEHOLDER_SCHEMA, partition.table()),
+                new TableName(TableVersion.PLACEHOLDER_SCHEMA, partition.table()),
                 columns,
                 List.of(),
                 List.of(),

@@ -8,8 +8,10 @@ import static io.crosswind.server.source.TestGateway.startTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryError.Kind;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.PostgresConnection;
@@ -71,6 +73,21 @@ class SourceChangeTest {
   @AfterEach
   void closeGateway() {
     gateway.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "public, missing, PERMANENT",
+    "public, t, SCHEMA_CHANGED",
+    "pg_not_imported, t, SCHEMA_CHANGED"
+  })
+  void placeholderFailsForGoodOnlyWhileItsTableIsMissing(
+      String schema, String table, QueryError.Kind expectedKind) {
+    var placeholder = new TableVersion(new TableName(schema, table), 0);
+    try (SnapshotLease lease = gateway.openSnapshot()) {
+      assertThat(TestGateway.getError(lease, "TABLE " + schema + "." + table, placeholder).kind())
+          .isEqualTo(expectedKind);
+    }
   }
 
   @ParameterizedTest

@@ -203,7 +203,7 @@ final class TableCheck {
     if (state == null || state.definitionHash() != table.definitionHash()) {
       accessByTable.remove(table.name());
       error =
-          state == null && table.definitionHash() == 0
+          state == null && table.expectsMissingTable()
               ? QueryError.of(
                       SqlState.UNDEFINED_TABLE,
                       "there is no table %s that the role may read".formatted(name))
