@@ -13,15 +13,23 @@ final class ScanCursor {
 
   private static final int MAX_GROWTH_FACTOR = 4;
 
+  /** If half of a chunk's pages take this fraction of its time, the pages are not what costs. */
+  private static final double MIN_FIXED_TIME_FRACTION = 0.8;
+
   final long tablePageCount;
   private final ScanLayout layout;
-  private final long minChunkPageCount;
+  private long minChunkPageCount;
   private final long maxChunkPageCount;
   private final long endPosition;
   private long position;
   private long finishedPageCount;
   private long pageLimit = FIRST_CHUNK_PAGE_COUNT;
   private double pageSeconds;
+
+  /** A recent chunk, with which much smaller ones are compared. */
+  private long referencePageCount;
+
+  private double referenceSeconds;
 
   ScanCursor(
       ScanLayout layout,
@@ -72,6 +80,7 @@ final class ScanCursor {
   }
 
   void finishChunk(long pageCount, double seconds) {
+    raiseMinimumForFixedTime(pageCount, seconds);
     finishedPageCount += pageCount;
     double weight = (double) pageCount / (double) Math.min(finishedPageCount, 4 * pageLimit);
     pageSeconds += Math.min(1, weight) * (seconds / (double) pageCount - pageSeconds);
@@ -80,6 +89,20 @@ final class ScanCursor {
             MAX_GROWTH_FACTOR * pageCount,
             Math.min(pageLimit, maxChunkPageCount),
             maxChunkPageCount);
+  }
+
+  /** Smaller chunks only multiply the work that each one repeats, such as reading another table. */
+  private void raiseMinimumForFixedTime(long pageCount, double seconds) {
+    if (2 * pageCount > referencePageCount) {
+      if (pageCount >= referencePageCount || seconds > referenceSeconds) {
+        referencePageCount = pageCount;
+        referenceSeconds = seconds;
+      }
+    } else if (referenceSeconds > Operation.Chunking.CHUNK_SECONDS
+        && seconds > MIN_FIXED_TIME_FRACTION * referenceSeconds) {
+      minChunkPageCount =
+          Math.clamp(MAX_GROWTH_FACTOR * referencePageCount, minChunkPageCount, maxChunkPageCount);
+    }
   }
 
   double getFinishedFraction() {
