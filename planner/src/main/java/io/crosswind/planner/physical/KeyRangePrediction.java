@@ -1,6 +1,6 @@
 package io.crosswind.planner.physical;
 
-import static java.util.Comparator.comparingDouble;
+import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.algebra.AggregateCall;
@@ -41,8 +41,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Overlaps a statement with the long range scan that supplies its keys. If that table is stored in
@@ -52,7 +54,12 @@ import java.util.stream.Stream;
  */
 final class KeyRangePrediction {
   private static final double MIN_CORRELATION = 0.9;
-  private static final double MISSED_KEY_FRACTION = 0.002;
+
+  /** The fraction of the keys outside the prediction, for each unit of correlation below 1. */
+  private static final double MISSED_FRACTION_PER_DISORDER = 0.02;
+
+  /** Rows that tie with the first or last one miss it even in a sorted table, on a few pages. */
+  private static final double MISSED_KEYS_PER_PARTITION = 10;
 
   private final PlanBuilder builder;
   private final LogicalQuery query;
@@ -81,8 +88,9 @@ final class KeyRangePrediction {
   }
 
   /**
-   * Returns empty unless {@code filter} equates integer columns of two plain scans, and its source
-   * has a bounded column.
+   * Returns empty unless {@code filter} equates an integer column of a plain scan with one of a
+   * scan in its source statement, which may join and group it, and the latter scan has a bounded
+   * column.
    */
   static Optional<KeyRangePrediction> find(
       PlanBuilder builder, Relation relation, KeyFilter filter) {
@@ -96,8 +104,9 @@ final class KeyRangePrediction {
             instanceof Task.Evaluation(var engine, var keyRelation, _))
         || engine != Engine.SOURCE
         || !isScannedInteger(relation, filter.target())
-        || !isScannedInteger(keyRelation, filter.key())
-        || !(skipProjections(keyRelation) instanceof Filter(Scan scan, var condition))) {
+        || !Types.isInteger(filter.key().type())
+        || !Determinism.isDeterministic(keyRelation)
+        || !(findKeyScan(keyRelation, filter.key()) instanceof Filter(Scan scan, var condition))) {
       return Optional.empty();
     }
     Map<Variable, List<Scalar>> boundsByColumn = new LinkedHashMap<>();
@@ -114,9 +123,28 @@ final class KeyRangePrediction {
       }
     }
     return boundsByColumn.entrySet().stream()
-        .max(comparingDouble(entry -> getCorrelation(source, entry.getKey())))
         .map(entry ->
-            new KeyRangePrediction(builder, filter, scan, entry.getKey(), entry.getValue()));
+            new KeyRangePrediction(builder, filter, scan, entry.getKey(), entry.getValue()))
+        // A column with one value, such as a partition's, is also in perfect order.
+        .max(
+            comparing(KeyRangePrediction::isPromising)
+                .thenComparingDouble(KeyRangePrediction::countOrderValues));
+  }
+
+  /**
+   * Returns the filtered scan that defines {@code key}, unless a barrier hides some of its rows.
+   */
+  private static @Nullable Relation findKeyScan(Relation relation, Scalar key) {
+    if (Relations.isBarrier(relation) || !relation.columns().contains(key)) {
+      return null;
+    }
+    return relation instanceof Filter(Scan _, var _)
+        ? relation
+        : Relations.listInputs(relation).stream()
+            .map(input -> findKeyScan(input, key))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
   }
 
   /** Returns whether the prediction is likely to be right, and an index finds it. */
@@ -127,14 +155,14 @@ final class KeyRangePrediction {
             .partitions()
             .get(scan.partitionIndexes().getFirst())
             .table();
-    return Math.min(getCorrelation(source, orderColumn), getCorrelation(source, key))
-            >= MIN_CORRELATION
+    return getMinCorrelation() >= MIN_CORRELATION
         && table.indexes().stream().anyMatch(index -> index.columns().subList(0, 1).equals(name));
   }
 
   /** Returns the rows of {@code relation} that the filter passes, and possibly others. */
   Dataset planStatements(Relation relation, Location location) {
-    Dataset range = predictRange(relation).share();
+    Aggregate extremes = query.derive(relation, List.of(scan, key, bounds), this::createExtremes);
+    Dataset range = predictRange(extremes).share();
     List<KeyFilter> predicted =
         createBounds(range.columns().getFirst(), range.columns().getLast(), range);
     var predicates = new KeyPredicates(builder, location);
@@ -147,25 +175,46 @@ final class KeyRangePrediction {
             builder.estimator.estimateRows(relation, createBounds(key, key, source)),
             Fingerprints.mix(query.getKey(relation, "predicted"), source.getLogicalKey()));
 
+    // Each key is compared with each range, so equal ranges are merged here too.
+    boolean isMerged = range.countParts() > 1;
+    Dataset merged =
+        isMerged
+            ? dataflow
+                .reviseEstimate(
+                    KeyRanges.mergeRanges(
+                        builder,
+                        range,
+                        extremes.calls(),
+                        List.copyOf(source.getNodeShares().keySet())),
+                    each ->
+                        each.withRowCount(
+                            source.getEstimate().isPartitionedByRange(List.of(key))
+                                ? range.countParts()
+                                : 1))
+                .share()
+            : range;
     Scalar isInside =
         Scalars.conjoin(
-            predicted.stream()
+            createBounds(merged.columns().getFirst(), merged.columns().getLast(), merged).stream()
                 .map(bound -> new Comparison(bound.comparator(), key, bound.key()))
                 .toList());
+    double missedKeyCount =
+        MISSED_KEYS_PER_PARTITION * source.countParts()
+            + MISSED_FRACTION_PER_DISORDER * (1 - getMinCorrelation()) * source.rowCount();
     Dataset missedKeys =
         dataflow.reviseEstimate(
             dataflow.evaluate(
                 new Join(
                     JoinKind.ANTI,
                     Dataflow.createPlaceholder(source),
-                    Dataflow.createPlaceholder(range),
+                    Dataflow.createPlaceholder(merged),
                     isInside),
                 List.of(
                     new Dataflow.Read(source, Routing.SAME_NODE),
-                    new Dataflow.Read(range, Routing.ALL)),
+                    new Dataflow.Read(merged, isMerged ? Routing.SAME_NODE : Routing.ALL)),
                 source.listNodePlacements(),
                 false),
-            each -> each.withRowCount(MISSED_KEY_FRACTION * source.rowCount()));
+            each -> each.withRowCount(missedKeyCount));
     Dataset outside =
         builder.sourcePlanner.createStatement(
             relation,
@@ -181,8 +230,7 @@ final class KeyRangePrediction {
    * Returns ranges around the keys of each partition's first and last row. Each is in a stage of
    * its own, so a key filter keeps them apart.
    */
-  private Dataset predictRange(Relation relation) {
-    Aggregate extremes = query.derive(relation, List.of(scan, key, bounds), this::createExtremes);
+  private Dataset predictRange(Aggregate extremes) {
     Location location = query.locator.findLocation(scan).orElseThrow();
     Dataset ends =
         builder.sourcePlanner.createStatement(
@@ -246,6 +294,15 @@ final class KeyRangePrediction {
             && project.assignments().stream().allMatch(each -> each.value().equals(each.variable()))
         ? skipProjections(project.input())
         : relation;
+  }
+
+  private double countOrderValues() {
+    ColumnStatistics statistics = source.getEstimate().findColumnStatistics(orderColumn);
+    return statistics == null ? 0 : statistics.distinctCount();
+  }
+
+  private double getMinCorrelation() {
+    return Math.min(getCorrelation(source, orderColumn), getCorrelation(source, key));
   }
 
   private static double getCorrelation(Dataset rows, Variable column) {
