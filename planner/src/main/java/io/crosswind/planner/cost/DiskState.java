@@ -110,20 +110,31 @@ public record DiskState(
 
   /**
    * Returns what the device adds to the CPU time of {@code work}, apart from a scheduled scan.
-   * Readahead overlaps a scan with the computation.
+   * Readahead overlaps the sequential pages of a scan or an index range with the computation.
    */
   public double predictWaitSeconds(WorkEstimate.Work work) {
-    double indexSeconds = 0;
-    double scanSeconds = 0;
+    double randomSeconds = 0;
     for (PageReads reads : work.pageReads()) {
-      switch (reads.access()) {
-        case INDEX -> indexSeconds += predictReadSeconds(reads);
-        case SCAN -> scanSeconds += predictReadSeconds(reads);
-        case CHUNKED_SCAN ->
-            scanSeconds += findScheduledScan(work).isPresent() ? 0 : predictReadSeconds(reads);
+      if (reads.randomPageCount() > 0) {
+        randomSeconds +=
+            predictReadSeconds(reads)
+                * reads.randomPageCount()
+                * randomPageSeconds
+                / predictUncachedSeconds(reads);
       }
     }
-    return indexSeconds + Math.max(0, scanSeconds - work.cpuSeconds());
+    return Math.max(randomSeconds, predictUnscheduledSeconds(work) - work.cpuSeconds());
+  }
+
+  /** Returns the time for which {@code work} occupies the device, apart from a scheduled scan. */
+  public double predictUnscheduledSeconds(WorkEstimate.Work work) {
+    double seconds = 0;
+    for (PageReads reads : work.pageReads()) {
+      if (reads.access() != PageReads.Access.CHUNKED_SCAN || findScheduledScan(work).isEmpty()) {
+        seconds += predictReadSeconds(reads);
+      }
+    }
+    return seconds;
   }
 
   /** Returns the reading that is left for each table other than {@code table} that is scanned. */

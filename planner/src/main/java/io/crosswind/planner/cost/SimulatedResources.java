@@ -17,14 +17,19 @@ final class SimulatedResources {
   /** The delay that one second of work is expected to impose on traffic that arrives later. */
   private static final double SOURCE_SECOND_PRICE = 0.15;
 
+  private static final double MAX_LOCAL_ROUND_TRIP_SECONDS = 0.01;
   private static final double NODE_SECOND_PRICE = 0.05;
   private static final double LINK_SECOND_PRICE = 0.15;
 
   /** {@code load} excludes the simulated query's own stages. */
   record SiteResource(SharedResource processor, LoadState load) {}
 
-  /** Nodes and servers of one region share the link to another region. */
-  private record RegionPair(String fromRegion, String toRegion, @Nullable String relayNode) {}
+  /**
+   * Nodes and servers of one region share the link to another region.
+   *
+   * @param route a relay node or a local server, whose bytes have a pipe of their own
+   */
+  private record RegionPair(String fromRegion, String toRegion, @Nullable String route) {}
 
   private final ClusterCostModel model;
   private final ListMultimap<Site, ExecutionProgress.DispatchedStage> dispatchedBySite;
@@ -105,8 +110,13 @@ final class SimulatedResources {
   /** Returns the flow of a statement's rows from a server to its gateway. */
   SimulatedFlow createServerFlow(Site.Server site, double protocolByteCount, Runnable onDelivery) {
     ClusterState.ServerState server = model.getServer(site);
+    // A local path's rate is what one server has reached beside the others, not their common limit.
+    boolean isLocal =
+        server.region().equals(model.getRegion(site.node()))
+            && server.path().roundTripSeconds() < MAX_LOCAL_ROUND_TRIP_SECONDS;
     return createFlow(
-        new RegionPair(server.region(), model.getRegion(site.node()), null),
+        new RegionPair(
+            server.region(), model.getRegion(site.node()), isLocal ? site.server() : null),
         server.path(),
         protocolByteCount,
         0,

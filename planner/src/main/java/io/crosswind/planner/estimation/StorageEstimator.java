@@ -134,7 +134,9 @@ final class StorageEstimator {
    * statements most, whose times say most about the device.
    */
   void recordWait(WorkEstimate.Work work, double waitSeconds, double weight) {
-    double predictedSeconds = disk.predictWaitSeconds(work);
+    double predictedSeconds = disk.predictUnscheduledSeconds(work);
+    // The wait lacks the reading that has overlapped the computation.
+    double deviceSeconds = waitSeconds + predictedSeconds - disk.predictWaitSeconds(work);
     for (PageReads reads : work.pageReads()) {
       double uniformSeconds = measuredDisk.predictReadSeconds(reads);
       if (reads.access() == PageReads.Access.INDEX && uniformSeconds > 0) {
@@ -152,7 +154,10 @@ final class StorageEstimator {
             new MissSample(
                 decay
                     * (old.actualSeconds()
-                        + weight * waitSeconds * disk.predictReadSeconds(reads) / predictedSeconds),
+                        + weight
+                            * deviceSeconds
+                            * disk.predictReadSeconds(reads)
+                            / predictedSeconds),
                 decay * (old.uniformSeconds() + weight * uniformSeconds),
                 decay * (old.count() + weight)));
       }

@@ -82,7 +82,7 @@ class PlanSimulatorTest {
 
   @ParameterizedTest
   @CsvSource({
-    "INDEX, 0, other, 12",
+    "INDEX, 0, other, 10",
     "INDEX, 1, other, 2",
     "SCAN, 0, other, 10",
     "CHUNKED_SCAN, 0, t, 10",
@@ -113,6 +113,18 @@ class PlanSimulatorTest {
             List.of(new PageReads(new TableName("public", "t"), 100_000, access, 100_000, 0)));
     assertThat(predictSeconds(createScan(0, 100, 0).withWork(new WorkEstimate(0, work, 0.7))))
         .isCloseTo(expectedSeconds + 0.1, within(0.01));
+  }
+
+  @Test
+  void overlapsOnlySequentialIndexPagesWithTheComputation() {
+    var disk =
+        new DiskState(1e-4, 1e-3, Map.of(), new DiskState.TableCache(0), DiskState.Scans.NONE);
+    var reads =
+        new PageReads(new TableName("public", "t"), 100_000, PageReads.Access.INDEX, 30_000, 5_000);
+    assertThat(disk.predictWaitSeconds(new WorkEstimate.Work(10, 100, 2, List.of(reads))))
+        .isCloseTo(6, within(1e-6));
+    assertThat(disk.predictWaitSeconds(new WorkEstimate.Work(10, 100, 9, List.of(reads))))
+        .isCloseTo(5, within(1e-6));
   }
 
   @Test
