@@ -133,6 +133,19 @@ public final class ClusterCostModel implements CostModel {
     };
   }
 
+  @Override
+  public double getSpoolByteCount(String node) {
+    ClusterState.NodeState nodeState = state.nodes().get(node);
+    return nodeState == null || nodeState.spoolByteCount() == 0
+        ? Double.POSITIVE_INFINITY
+        : (double) nodeState.spoolByteCount();
+  }
+
+  @Override
+  public double getCompressionRatio() {
+    return state.compressionRatio();
+  }
+
   ClusterState.ServerState getServer(Site.Server site) {
     ClusterState.ServerState server = state.servers().get(site.server());
     return server != null

@@ -21,8 +21,13 @@ public record ClusterState(
   /** The ratio assumed until batches have been compressed. */
   public static final double DEFAULT_COMPRESSION_RATIO = 0.35;
 
-  /** A live node. */
-  public record NodeState(String region, LoadState load) {}
+  /**
+   * A live node.
+   *
+   * @param spoolByteCount the encoded rows that one user can hold in its memory and on its disk; 0
+   *     if unknown
+   */
+  public record NodeState(String region, LoadState load, long spoolByteCount) {}
 
   /** {@code path} leads from the server to its gateway and carries uncompressed rows. */
   public record ServerState(Site.Server site, String region, LoadState load, LinkState path) {}
@@ -45,7 +50,11 @@ public record ClusterState(
     private Builder() {}
 
     public Builder addNode(String node, String region, LoadState load) {
-      nodes.put(node, new NodeState(region, load));
+      return addNode(node, region, load, 0);
+    }
+
+    public Builder addNode(String node, String region, LoadState load, long spoolByteCount) {
+      nodes.put(node, new NodeState(region, load, spoolByteCount));
       return this;
     }
 

@@ -27,6 +27,12 @@ public interface CostModel {
 
   LoadState getLoad(Site site);
 
+  /** Returns the encoded bytes that a query can hold at {@code node}; infinite if unknown. */
+  double getSpoolByteCount(String node);
+
+  /** Returns the size of rows in a spill file or on a link, for each byte of their text. */
+  double getCompressionRatio();
+
   /** Returns the time to run a stage at {@code site} now, with its queue and its round trips. */
   double predictStageSeconds(Site site, WorkEstimate.Work work, double inputByteCount);
 

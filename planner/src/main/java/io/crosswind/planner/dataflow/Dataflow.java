@@ -1,6 +1,8 @@
 package io.crosswind.planner.dataflow;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.math.IntMath;
 import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.SetOperation;
@@ -11,6 +13,7 @@ import io.crosswind.planner.cardinality.Cost;
 import io.crosswind.planner.cardinality.Estimate;
 import io.crosswind.planner.cardinality.OperatorEstimator;
 import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.cost.Quantity;
 import io.crosswind.planner.cost.QueryCorrections;
 import io.crosswind.planner.cost.WorkFormulas;
@@ -20,6 +23,7 @@ import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.schema.Catalog;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
@@ -30,6 +34,9 @@ import java.util.stream.Stream;
 public final class Dataflow {
 
   private static final int MAX_LOCAL_STAGE_COUNT = 4;
+
+  /** The partitions of the fastest node; each one costs a stream from each producer. */
+  private static final int MAX_NODE_WEIGHT = 4;
 
   private final Capabilities capabilities;
   private final CostModel costModel;
@@ -114,6 +121,26 @@ public final class Dataflow {
               : (int) Math.clamp(coreCount / 2, 1, MAX_LOCAL_STAGE_COUNT);
       nodes.addAll(Collections.nCopies(stageCount, node));
     }
+    return nodes.stream().map(node -> Placement.ofNode(node, 1.0 / nodes.size())).toList();
+  }
+
+  /**
+   * Returns equal partitions, of which each node has a number in proportion to its measured speed.
+   * Only for Java operators, which use all cores of their node.
+   */
+  public List<Placement> placeBySpeed() {
+    Map<String, Double> speeds = new LinkedHashMap<>();
+    for (String node : costModel.listNodes()) {
+      LoadState load = costModel.getLoad(new Site.Node(node, 0));
+      speeds.put(node, load.coreCount() / load.computeSlowdown(load.coreCount(), 0));
+    }
+    double maxSpeed = Collections.max(speeds.values());
+    Map<String, Integer> counts =
+        Maps.transformValues(
+            speeds, speed -> (int) Math.max(1, Math.round(MAX_NODE_WEIGHT * speed / maxSpeed)));
+    int divisor = counts.values().stream().reduce(0, IntMath::gcd);
+    List<String> nodes = new ArrayList<>();
+    counts.forEach((node, count) -> nodes.addAll(Collections.nCopies(count / divisor, node)));
     return nodes.stream().map(node -> Placement.ofNode(node, 1.0 / nodes.size())).toList();
   }
 

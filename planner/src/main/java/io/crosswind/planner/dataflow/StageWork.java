@@ -23,6 +23,7 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.LogicalTable.Partition;
 import io.crosswind.planner.schema.SourceTable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 
@@ -44,6 +45,8 @@ final class StageWork {
   private final IdentityHashMap<Scan, ListMultimap<String, SourceTable>> tablesByScan =
       new IdentityHashMap<>();
   private final IdentityHashMap<Fragment, UnitTimes> unitTimes = new IdentityHashMap<>();
+  private final IdentityHashMap<Fragment, StatementDivider.Division> divisions =
+      new IdentityHashMap<>();
 
   /**
    * A fragment's seconds without rows, and those for one second that the formulas give its rows.
@@ -71,6 +74,7 @@ final class StageWork {
             .operators()
             .multiply(
                 Math.max(0, estimate.cost().cpuSeconds() - Term.sumAmounts(terms))
+                    + getDivision(fragment).repeatedSeconds()
                     + WorkFormulas.estimateOutputSeconds(estimate.rowCount(), columnCount)));
     terms.add(times.startup().multiply(fragment.placements().size()));
     return terms;
@@ -88,7 +92,11 @@ final class StageWork {
           times.operators().amount() * (cost.cpuSeconds() * placement.share() + outputSeconds);
       if (fragment.engine() == Engine.JAVA) {
         double coreCount =
-            Math.clamp(costModel.getLoad(placement.site()).coreCount(), 1, MAX_USEFUL_CORE_COUNT);
+            Math.clamp(
+                costModel.getLoad(placement.site()).coreCount()
+                    / countPartitionsAtNode(fragment, placement),
+                1,
+                MAX_USEFUL_CORE_COUNT);
         seconds /= Math.clamp(seconds / MIN_CORE_SECONDS, 1, coreCount);
       }
       return new Work(ownRowCount, ownRowCount * widthBytes, times.startup().amount() + seconds);
@@ -118,7 +126,9 @@ final class StageWork {
       }
     }
     double operatorSeconds =
-        Math.max(0, cost.cpuSeconds() - scanSeconds) * workShare + outputSeconds;
+        (Math.max(0, cost.cpuSeconds() - scanSeconds) + getDivision(fragment).repeatedSeconds())
+                * workShare
+            + outputSeconds;
     return new Work(
         ownRowCount,
         ownRowCount * widthBytes,
@@ -126,6 +136,10 @@ final class StageWork {
             + scanSeconds * workShare
             + times.operators().amount() * operatorSeconds,
         pageReads);
+  }
+
+  StatementDivider.Division getDivision(Fragment fragment) {
+    return divisions.computeIfAbsent(fragment, StatementDivider::predictDivision);
   }
 
   private UnitTimes getUnitTimes(Fragment fragment) {
@@ -142,6 +156,13 @@ final class StageWork {
                   Quantity.Kind.ENGINE_SECONDS.of(fragment.engine().name().hashCode()),
                   Quantity.Kind.OPERATOR_SECONDS.of(fragment.shape())));
         });
+  }
+
+  /** The partitions of an operator at one node run at once, and share its cores. */
+  static int countPartitionsAtNode(Fragment fragment, Placement placement) {
+    return fragment.fragmentInputs().stream().anyMatch(each -> each.routing() == Routing.PARTITION)
+        ? Math.max(1, Collections.frequency(fragment.placements(), placement))
+        : 1;
   }
 
   private boolean needsPlanHints(Cost cost, String source) {

@@ -1,6 +1,7 @@
 package io.crosswind.planner.dataflow;
 
 import static java.util.Comparator.comparingDouble;
+import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.algebra.Determinism;
 import io.crosswind.planner.algebra.Relation;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides how a gateway may divide a source's statement: by page ranges, or by its keys. */
 final class StatementDivider {
@@ -41,13 +43,63 @@ final class StatementDivider {
   /** A scan to divide into at most {@code maxChunkCount} page ranges. */
   record ChunkedScan(Scan scan, int maxChunkCount) {}
 
+  /**
+   * What dividing a fragment's statements does to them.
+   *
+   * @param repeatedSeconds what all their chunks add to the CPU time of undivided statements
+   * @param isShared whether the chunks are small enough to share a pass over the table
+   */
+  record Division(double repeatedSeconds, boolean isShared) {
+    static final Division NONE = new Division(0, false);
+  }
+
+  /** Predicts the chunks that the gateways will issue. */
+  static Division predictDivision(Fragment fragment) {
+    if (!(fragment.task() instanceof Task.Evaluation task)) {
+      return Division.NONE;
+    }
+    ChunkedScan chunked = findChunkedScan(fragment, task).orElse(null);
+    if (chunked == null) {
+      return Division.NONE;
+    }
+    int partCount = fragment.placements().size();
+    Cost cost = fragment.estimate().cost();
+    double pageCount = requireNonNull(findLongestScan(cost)).sequentialPageCount() / partCount;
+    boolean isShared = Operation.Chunking.canSharePass((long) pageCount, chunked.maxChunkCount());
+    double chunkCount =
+        Math.max(
+            isShared ? pageCount / Operation.Chunking.MAX_CHUNK_PAGE_COUNT : 1,
+            Math.min(
+                chunked.maxChunkCount(),
+                cost.cpuSeconds() / partCount / Operation.Chunking.CHUNK_SECONDS));
+    return new Division(Math.max(0, chunkCount - 1) * estimateInputSeconds(fragment), isShared);
+  }
+
+  private static Cost.@Nullable TableRead findLongestScan(Cost cost) {
+    return cost.reads().stream()
+        .filter(Cost.TableRead::isFullScan)
+        .max(comparingDouble(Cost.TableRead::sequentialPageCount))
+        .orElse(null);
+  }
+
+  /** Returns the time in which each source parses and hashes the inputs once. */
+  private static double estimateInputSeconds(Fragment fragment) {
+    double seconds = 0;
+    for (FragmentInput fragmentInput : fragment.fragmentInputs()) {
+      double rowCount = fragmentInput.countRows() * fragment.placements().size();
+      seconds +=
+          WorkFormulas.estimateInputSeconds(rowCount, fragmentInput.columns().size())
+              + WorkFormulas.estimateJoinSeconds(rowCount, rowCount, 0);
+    }
+    return seconds;
+  }
+
   /** Returns the longest full scan of a fragment that may be divided, if dividing it pays. */
   static Optional<ChunkedScan> findChunkedScan(Fragment fragment, Task.Evaluation task) {
     Cost cost = fragment.estimate().cost();
     List<Cost.TableRead> fullScans =
         cost.reads().stream().filter(Cost.TableRead::isFullScan).toList();
-    Cost.TableRead longest =
-        fullScans.stream().max(comparingDouble(Cost.TableRead::sequentialPageCount)).orElse(null);
+    Cost.TableRead longest = findLongestScan(cost);
     int partCount = fragment.placements().size();
     if (longest == null
         || !longest.isLongScan()
@@ -61,12 +113,7 @@ final class StatementDivider {
         partCount * WorkFormulas.STATEMENT_SECONDS
             + cost.getSeconds() * otherPageCount / longest.sequentialPageCount()
             + sumRepeatedIndexSeconds(cost, longest);
-    for (FragmentInput fragmentInput : fragment.fragmentInputs()) {
-      double rowCount = fragmentInput.countRows() * partCount;
-      repeatedSeconds +=
-          WorkFormulas.estimateInputSeconds(rowCount, fragmentInput.columns().size())
-              + WorkFormulas.estimateJoinSeconds(rowCount, rowCount, 0);
-    }
+    repeatedSeconds += estimateInputSeconds(fragment);
     if (Relations.contains(
         task.relation(), each -> each instanceof Aggregate || each instanceof DistinctOn)) {
       Estimate groups = fragment.estimate();

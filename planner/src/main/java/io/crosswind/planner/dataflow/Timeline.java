@@ -5,8 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.crosswind.planner.cardinality.Cost;
 import io.crosswind.planner.cardinality.Estimate;
 import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.cost.LoadState;
+import io.crosswind.planner.cost.SpoolDemand;
 import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.PageReads;
+import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.WorkEstimate.Work;
 import io.crosswind.planner.schema.ValueType;
 import java.util.ArrayList;
@@ -52,7 +56,7 @@ public final class Timeline {
   /** {@code workSeconds} is the time of all servers and links together. */
   public record Delivery(double seconds, double workSeconds) {}
 
-  private record Arrival(double seconds, double linkSeconds) {}
+  private record Arrival(double seconds, double linkSeconds, double remoteByteCount) {}
 
   Timeline(CostModel costModel, StageWork stageWork, Observations observations) {
     this.costModel = costModel;
@@ -67,6 +71,14 @@ public final class Timeline {
   public double scoreDataset(Dataset dataset, double outputFraction, int firstSequenceNumber) {
     Delivery delivery = predictDelivery(dataset, outputFraction, firstSequenceNumber);
     return delivery.seconds() + WORK_WEIGHT * delivery.workSeconds();
+  }
+
+  /** Returns the work that a second at {@code site} counts as: more at a node with more cores. */
+  public static double weighSiteTime(CostModel costModel, Site site) {
+    return site instanceof Site.Server
+        ? 1
+        : costModel.getLoad(site).coreCount()
+            / costModel.getLoad(new Site.Node(costModel.getCoordinatorNode(), 0)).coreCount();
   }
 
   /** Returns when the coordinator could have the rows of {@code dataset}. */
@@ -123,6 +135,7 @@ public final class Timeline {
     Map<String, Double> nodeShares = new HashMap<>();
     fragment.placements().forEach(each -> nodeShares.merge(each.node(), each.share(), Double::sum));
     Map<String, Double> startSeconds = new HashMap<>();
+    Map<String, Double> heldByteCounts = new HashMap<>();
     double workSeconds = 0;
     List<ValueType> inputTypes = new ArrayList<>();
     double inputByteCount = 0;
@@ -147,16 +160,21 @@ public final class Timeline {
                   share.getKey(),
                   fragmentInput.routing());
           startSeconds.merge(share.getKey(), arrival.seconds(), Math::max);
+          NodeOutput local = getSchedule(producer).outputs().get(share.getKey());
+          heldByteCounts.merge(
+              share.getKey(),
+              arrival.remoteByteCount() + (local == null ? 0 : ownByteCount * local.share()),
+              Double::sum);
           workSeconds += arrival.linkSeconds();
         }
       }
     }
     Estimate estimate = fragment.estimate();
     double widthBytes = estimate.estimateWidth(estimate.columns());
+    StatementDivider.Division division = stageWork.getDivision(fragment);
     boolean hasUndividedScan =
-        fragment.task() instanceof Task.Evaluation task
-            && estimate.cost().reads().stream().anyMatch(Cost.TableRead::isLongScan)
-            && StatementDivider.findChunkedScan(fragment, task).isEmpty();
+        estimate.cost().reads().stream().anyMatch(Cost.TableRead::isLongScan)
+            && !division.isShared();
     Map<String, NodeOutput> outputs = new HashMap<>();
     for (Placement placement : fragment.placements()) {
       Work work =
@@ -181,13 +199,25 @@ public final class Timeline {
               work,
               costModel.estimateSentByteCount(placement.site(), inputTypes, inputByteCount));
       double latencySeconds = costModel.predictStageSeconds(placement.site(), new Work(0, 0, 0), 0);
-      workSeconds += seconds - latencySeconds;
+      workSeconds +=
+          (seconds - latencySeconds)
+              * weighSiteTime(costModel, placement.site())
+              / (fragment.engine() == Engine.JAVA
+                  ? StageWork.countPartitionsAtNode(fragment, placement)
+                  : 1);
+      heldByteCounts.merge(placement.node(), work.byteCount(), Double::sum);
+      workSeconds += computeOverlappedSeconds(load, work);
       if (hasUndividedScan) {
         workSeconds +=
             UNDIVIDED_SCAN_WEIGHT
                 * Math.max(0, load.computeIdleSeconds(work) - Operation.Chunking.CHUNK_SECONDS);
       }
-      double finishSeconds = requireNonNull(startSeconds.get(placement.node())) + seconds;
+      // Chunks that read their own pages leave the device idle while they hash their inputs.
+      double serialSeconds =
+          division.isShared() ? 0 : division.repeatedSeconds() / fragment.placements().size();
+      workSeconds += serialSeconds;
+      double finishSeconds =
+          requireNonNull(startSeconds.get(placement.node())) + seconds + serialSeconds;
       outputs.merge(
           placement.node(),
           new NodeOutput(
@@ -197,13 +227,25 @@ public final class Timeline {
               placement.share()),
           NodeOutput::merge);
     }
+    for (Map.Entry<String, Double> held : heldByteCounts.entrySet()) {
+      workSeconds += SpoolDemand.computePenaltySeconds(costModel, held.getKey(), held.getValue());
+    }
     return new Schedule(outputs, workSeconds * remainingFraction);
+  }
+
+  /** CPU time behind the reads of an index delays no row, but it takes a core from others. */
+  private static double computeOverlappedSeconds(LoadState load, Work work) {
+    DiskState disk = load.storage().disk();
+    return work.pageReads().stream().allMatch(reads -> reads.access() == PageReads.Access.INDEX)
+        ? disk.predictUnscheduledSeconds(work) - disk.predictWaitSeconds(work)
+        : 0;
   }
 
   private Arrival predictArrival(
       Schedule producer, double byteCount, String node, Routing routing) {
     double seconds = 0;
     double linkSeconds = 0;
+    double remoteByteCount = 0;
     for (NodeOutput output : producer.outputs().values()) {
       if (routing == Routing.ALL
           || routing == Routing.PARTITION
@@ -211,9 +253,10 @@ public final class Timeline {
         double transferSeconds =
             costModel.predictTransferSeconds(output.node(), node, byteCount * output.share());
         seconds = Math.max(seconds, output.finishSeconds() + transferSeconds);
+        remoteByteCount += output.node().equals(node) ? 0 : byteCount * output.share();
         linkSeconds += transferSeconds - costModel.predictTransferSeconds(output.node(), node, 0);
       }
     }
-    return new Arrival(seconds, linkSeconds);
+    return new Arrival(seconds, linkSeconds, remoteByteCount);
   }
 }

@@ -104,7 +104,10 @@ public final class ClusterView {
               ? UNMEASURED_LOAD
               : expireBacklog(received.report().load(), nowSeconds - received.receiveSeconds());
       state.addNode(
-          node, region, adjustLoad(nowSeconds, new Site.Node(node, 0), load, isLoadIgnored));
+          node,
+          region,
+          adjustLoad(nowSeconds, new Site.Node(node, 0), load, isLoadIgnored),
+          received == null ? 0 : received.report().spoolByteCount());
     });
     links.forEach((fromNode, outgoingLinks) ->
         outgoingLinks.forEach((toNode, report) -> state.addLink(fromNode, toNode, report.link())));

@@ -1,6 +1,7 @@
 package io.crosswind.planner.estimation;
 
 import com.google.common.collect.Sets;
+import io.crosswind.planner.cost.ClusterState;
 import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.LoadState;
@@ -27,8 +28,16 @@ public sealed interface Report {
     }
   }
 
-  /** The sender's own operators and private PostgreSQL. */
-  record NodeReport(LoadState load) implements Report {
+  /**
+   * The sender's own operators and private PostgreSQL.
+   *
+   * @param spoolByteCount see {@link ClusterState.NodeState}
+   */
+  record NodeReport(LoadState load, long spoolByteCount) implements Report {
+    public NodeReport(LoadState load) {
+      this(load, 0);
+    }
+
     @Override
     public String getSubject() {
       return "";
@@ -36,7 +45,9 @@ public sealed interface Report {
 
     @Override
     public boolean differsFrom(Report sent) {
-      return isLoadChanged(load, ((NodeReport) sent).load);
+      var other = (NodeReport) sent;
+      return isLoadChanged(load, other.load)
+          || Math.abs(spoolByteCount - other.spoolByteCount) > other.spoolByteCount / 10;
     }
   }
 

@@ -47,6 +47,9 @@ final class JoinPlacer {
   /** A source compares this many pairs of rows in about a second. */
   private static final double MAX_SHIPPED_PAIR_COUNT = 1e7;
 
+  /** A smaller join ends before a difference between its nodes matters. */
+  private static final double MIN_WEIGHTED_ROW_COUNT = 10e6;
+
   private final PlanBuilder builder;
   private final LogicalQuery query;
   private final Dataflow dataflow;
@@ -92,9 +95,10 @@ final class JoinPlacer {
                     ? null
                     : gatherInputs(join, left, right, rightNode),
             () -> broadcastRight(join, left, right),
-            () -> partitionInputs(key, join, left, right),
+            () -> partitionInputs(key, join, left, right, dataflow.placeOnAllNodes(join)),
             () -> trackMatches(join, left, right),
-            () -> shipRight(join, left, right));
+            () -> shipRight(join, left, right),
+            () -> partitionBySpeed(key, join, left, right));
     boolean isLarge = firstBytes + secondBytes > MAX_GATHERED_BYTES;
     boolean isInOneRegion =
         left.getNodeShares().size() == 1
@@ -143,8 +147,24 @@ final class JoinPlacer {
         false);
   }
 
-  private @Nullable Dataset partitionInputs(long key, Join join, Dataset left, Dataset right) {
-    List<Placement> placements = dataflow.placeOnAllNodes(join);
+  /**
+   * A query keeps its first weights while they name the live nodes, so that stages keep their IDs.
+   */
+  private @Nullable Dataset partitionBySpeed(long key, Join join, Dataset left, Dataset right) {
+    if (left.rowCount() + right.rowCount() < MIN_WEIGHTED_ROW_COUNT
+        || !query.canEvaluateInJava(join)) {
+      return null;
+    }
+    List<String> nodes = builder.costModel.listNodes();
+    List<Placement> placements =
+        query.derive(query.root, List.of("speeds", nodes), dataflow::placeBySpeed);
+    return placements.size() == nodes.size()
+        ? null
+        : partitionInputs(key, join, left, right, placements);
+  }
+
+  private @Nullable Dataset partitionInputs(
+      long key, Join join, Dataset left, Dataset right, List<Placement> placements) {
     KeyedInputs inputs = placements.size() == 1 ? null : findKeys(join, left, right);
     return inputs == null
         ? null

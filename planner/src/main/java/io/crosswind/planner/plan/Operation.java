@@ -1,11 +1,13 @@
 package io.crosswind.planner.plan;
 
 import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a stage computes. */
@@ -118,6 +120,11 @@ public sealed interface Operation {
       this(table, pageCount, maxChunkCount, fixedBoundaries, null);
     }
 
+    /** Larger chunks would leave the cache before they are used, so they read their own pages. */
+    public static boolean canSharePass(long pageCount, int maxChunkCount) {
+      return Math.ceilDiv(pageCount, Math.max(1, maxChunkCount)) <= 2 * MAX_CHUNK_PAGE_COUNT;
+    }
+
     /** Omits the sizes, so that new estimates do not change the ID of a running stage. */
     @Override
     public String toString() {
@@ -180,6 +187,23 @@ public sealed interface Operation {
   record Evaluate(Relation relation, int spillSeed) implements Operation {
     public Evaluate(Relation relation) {
       this(relation, 0);
+    }
+
+    /** Returns whether an operator's state grows with its input. */
+    public boolean holdsRows() {
+      return Relations.contains(
+          relation,
+          operator ->
+              switch (operator) {
+                case Relation.Input _, Relation.Values _, Relation.Filter _, Relation.Project _ ->
+                    false;
+                case Relation.Aggregate aggregate ->
+                    !aggregate.keys().isEmpty()
+                        || aggregate.calls().stream()
+                            .anyMatch(
+                                call -> !Set.of("min", "max").contains(call.routine().name()));
+                default -> true;
+              });
     }
   }
 

@@ -2,19 +2,24 @@ package io.crosswind.planner.search;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.RemainingWork;
+import io.crosswind.planner.cost.SpoolDemand;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.dataflow.EmittedPlan;
 import io.crosswind.planner.dataflow.Observations;
 import io.crosswind.planner.dataflow.Timeline;
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.physical.Chooser;
 import io.crosswind.planner.physical.LogicalQuery;
 import io.crosswind.planner.physical.PlanBuilder;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.PageReads;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
@@ -25,6 +30,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -74,6 +80,7 @@ public final class PlanSearch implements PlanSpace {
   private @Nullable ExecutionProgress reviewedProgress;
 
   private int sampleCount;
+  private Optional<QueryError> spaceError = Optional.empty();
 
   private record Candidate(
       Plan plan, EmittedPlan emitted, Decisions decisions, Map<String, Site.Server> servers) {}
@@ -113,6 +120,7 @@ public final class PlanSearch implements PlanSpace {
     Candidate best = requireNonNull(search.best);
     runningOptions = best.decisions().getTakenOptions();
     sampleCount = best.emitted().countSamples();
+    spaceError = query.findSpaceError(best.emitted(), costModel);
     optionsByPlan.put(listLogicalKeys(best.plan()), runningOptions);
     return best.plan();
   }
@@ -187,6 +195,11 @@ public final class PlanSearch implements PlanSpace {
   }
 
   @Override
+  public synchronized Optional<QueryError> findSpaceError() {
+    return spaceError;
+  }
+
+  @Override
   public synchronized void recordGuardFailure(long guardId) {
     query.recordGuardFailure(guardId);
     reviewed = null;
@@ -212,6 +225,11 @@ public final class PlanSearch implements PlanSpace {
             .map(reads -> List.of(reads.table(), reads.access() == PageReads.Access.INDEX))
             .collect(Collectors.toSet()),
         stage.inputs().stream().map(Input::types).toList());
+  }
+
+  private static boolean isJavaPartition(Stage stage) {
+    return stage.operation() instanceof Operation.Evaluate
+        && stage.inputs().stream().anyMatch(input -> input.projection().partitioning() != null);
   }
 
   private static Set<Long> listLogicalKeys(Plan plan) {
@@ -268,7 +286,15 @@ public final class PlanSearch implements PlanSpace {
         bestObjective = computeObjective(best.plan());
       }
       double objective = computeObjective(candidate.plan());
-      if (objective * MIN_GAIN_FACTOR >= bestObjective) {
+      // The work that both plans have is no part of the noise, and may be nearly all of it.
+      Set<Long> bestIds = best.plan().stages().stream().map(Stage::id).collect(Collectors.toSet());
+      double commonSeconds =
+          Timeline.WORK_WEIGHT
+              * sumRemainingWork(
+                  candidate.plan().stages().stream()
+                      .filter(each -> bestIds.contains(each.id()))
+                      .toList());
+      if ((objective - commonSeconds) * MIN_GAIN_FACTOR >= bestObjective - commonSeconds) {
         return false;
       }
       best = candidate;
@@ -277,7 +303,7 @@ public final class PlanSearch implements PlanSpace {
     }
 
     void tryAlternatives(Candidate start) {
-      double workSeconds = sumRemainingWork(start.plan());
+      double workSeconds = sumRemainingWork(start.plan().stages());
 
       int trialCount =
           (int)
@@ -331,11 +357,23 @@ public final class PlanSearch implements PlanSpace {
     }
 
     private double sumRemainingWork(Plan plan) {
+  }
+
+    private double sumRemainingWork(List<Stage> stages) {
+      Multiset<List<Object>> partitions = HashMultiset.create();
+      stages.stream()
+          .filter(PlanSearch::isJavaPartition)
+          .forEach(each -> partitions.add(List.of(each.work().logicalKey(), each.site())));
       double seconds = 0;
-      for (Stage stage : plan.stages()) {
+      for (Stage stage : stages) {
+        // The partitions of a Java operator at one node share its cores for the same seconds.
+        double timeWeight =
+            Timeline.weighSiteTime(costModel, stage.site())
+                / Math.max(1, partitions.count(List.of(stage.work().logicalKey(), stage.site())));
         Work work = stage.work().expected();
         seconds +=
-            (work.cpuSeconds() + WorkFormulas.estimateTransferSeconds(work.byteCount()))
+            (timeWeight * work.cpuSeconds()
+                    + WorkFormulas.estimateTransferSeconds(work.byteCount()))
                 * observations.getRemainingFraction(stage.work().logicalKey());
       }
       return seconds;
@@ -344,7 +382,8 @@ public final class PlanSearch implements PlanSpace {
     private double computeObjective(Plan plan) {
       double seconds =
           costModel.predictPlan(plan, progress).objectiveSeconds()
-              + Timeline.WORK_WEIGHT * sumRemainingWork(plan);
+              + Timeline.WORK_WEIGHT * sumRemainingWork(plan.stages())
+              + SpoolDemand.computePenaltySeconds(costModel, plan);
       return progress.repeatsFinishedWork(plan) || progress.restartsStatement(plan)
           ? seconds + Chooser.UNCOSTED
           : seconds;

@@ -2,6 +2,7 @@ package io.crosswind.planner.search;
 
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.WorkModel;
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
@@ -9,6 +10,7 @@ import io.crosswind.planner.plan.Stage;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -68,6 +70,11 @@ public record RestrictedPlanSpace(PlanSpace delegate, Predicate<String> isNodeEx
   public List<WorkModel.Sample> measureWork(
       Plan plan, CostModel costModel, ExecutionProgress progress, RandomGenerator random) {
     return delegate.measureWork(plan, costModel, progress, random);
+  }
+
+  @Override
+  public Optional<QueryError> findSpaceError() {
+    return delegate.findSpaceError();
   }
 
   @Override

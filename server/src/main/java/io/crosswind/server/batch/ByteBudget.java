@@ -1,26 +1,32 @@
 package io.crosswind.server.batch;
 
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A limit on bytes of memory or disk that many threads share. */
 public final class ByteBudget {
-  private final long maxByteCount;
+  private final LongSupplier limitReader;
   private final AtomicLong usedByteCount = new AtomicLong();
   private final @Nullable ByteBudget parent;
 
   public ByteBudget(long maxByteCount) {
-    this(maxByteCount, null);
+    this(() -> maxByteCount);
   }
 
-  private ByteBudget(long maxByteCount, @Nullable ByteBudget parent) {
-    this.maxByteCount = maxByteCount;
+  /** Creates a budget whose limit may change. */
+  public ByteBudget(LongSupplier limitReader) {
+    this(limitReader, null);
+  }
+
+  private ByteBudget(LongSupplier limitReader, @Nullable ByteBudget parent) {
+    this.limitReader = limitReader;
     this.parent = parent;
   }
 
   /** Returns a budget of {@code fraction} of this one, whose reservations count here too. */
   ByteBudget createShare(double fraction) {
-    return new ByteBudget((long) (fraction * (double) maxByteCount), this);
+    return new ByteBudget(() -> (long) (fraction * (double) limitReader.getAsLong()), this);
   }
 
   /** Reserves {@code byteCount} bytes unless that would exceed the limit. Never blocks. */
@@ -30,6 +36,7 @@ public final class ByteBudget {
 
   /** Like {@link #tryReserve(long)}, with the limit multiplied by {@code limitFactor}. */
   public boolean tryReserve(long byteCount, double limitFactor) {
+    long maxByteCount = limitReader.getAsLong();
     long limit = limitFactor == 1 ? maxByteCount : (long) (limitFactor * (double) maxByteCount);
     long previous =
         usedByteCount.getAndUpdate(used -> used + byteCount <= limit ? used + byteCount : used);
@@ -64,6 +71,7 @@ public final class ByteBudget {
 
   /** The limit of a share falls while other shares hold the bytes. */
   public long getMaxByteCount() {
+    long maxByteCount = limitReader.getAsLong();
     return parent == null
         ? maxByteCount
         : Math.min(

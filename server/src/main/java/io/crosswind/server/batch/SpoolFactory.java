@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.LongSupplier;
 
 /** Creates spools that share a node's memory and disk budgets. Thread-safe. */
 public final class SpoolFactory {
@@ -27,6 +28,11 @@ public final class SpoolFactory {
 
   /** Creates {@code spillDirectory} if it is missing. Spill files vanish with the process. */
   public SpoolFactory(Path spillDirectory, long maxMemoryBytes, long maxDiskBytes) {
+    this(spillDirectory, maxMemoryBytes, () -> maxDiskBytes);
+  }
+
+  /** {@code maxDiskBytes} is read at each write of a spill file, and may do I/O. */
+  public SpoolFactory(Path spillDirectory, long maxMemoryBytes, LongSupplier maxDiskBytes) {
     try {
       this.spillDirectory = Files.createDirectories(spillDirectory);
     } catch (IOException failure) {
@@ -37,6 +43,14 @@ public final class SpoolFactory {
     userMemoryBudgets = createUserBudgets(memoryBudget);
     userDiskBudgets = createUserBudgets(diskBudget);
     userOperatorBudgets = createUserBudgets(new ByteBudget(maxMemoryBytes));
+  }
+
+  /**
+   * Returns the compressed bytes that one user's spools can hold on an otherwise idle node. Memory
+   * counts half, because most batches in it are not compressed.
+   */
+  public static long computeUserCapacity(long maxMemoryBytes, long maxDiskBytes) {
+    return (long) (MAX_USER_FRACTION * (double) (maxMemoryBytes / 2 + maxDiskBytes));
   }
 
   /** Creates a spool that counts against the share of {@code user}. */

@@ -50,9 +50,6 @@ public final class Node implements AutoCloseable {
 
   private static final double DEFAULT_SPOOL_HEAP_FRACTION = 0.25;
 
-  /** The share of the free disk space for spools, and the same again for temporary tables. */
-  private static final double SCRATCH_DISK_FRACTION = 0.3;
-
   private volatile ClusterConfig config;
 
   private final Closer closer = Closer.create();
@@ -77,7 +74,8 @@ public final class Node implements AutoCloseable {
     config = initialConfig;
 
     NodeConfig nodeConfig = initialConfig.getNode(nodeId);
-    long scratchBytes = (long) (SCRATCH_DISK_FRACTION * (double) freeSpace.readFreeByteCount());
+    var scratchLimit = new ScratchLimit(freeSpace);
+    closer.register(scratchLimit::close);
     long spoolBytes =
         nodeConfig.memoryMb() == null
             ? (long) (DEFAULT_SPOOL_HEAP_FRACTION * (double) Runtime.getRuntime().maxMemory())
@@ -91,7 +89,8 @@ public final class Node implements AutoCloseable {
                 dataDirectory.resolve("postgres"),
                 initialConfig.postgres().binDirectory(),
                 localSlots.getConnectionCount(),
-                scratchBytes,
+                scratchLimit::measureByteCount,
+                Files.getFileStore(dataDirectory).getTotalSpace(),
                 initialConfig.postgres().timeZone()));
     closer.register(localDatabase::close);
     exchange = new TcpExchange(initialConfig, nodeId);
@@ -104,7 +103,9 @@ public final class Node implements AutoCloseable {
             initialConfig, dataDirectory.resolve("results"), exchange, membership);
     closer.register(resultStore::close);
     resultStore.watchQueryLog(cluster.getQueryLog());
-    var spoolFactory = new SpoolFactory(dataDirectory.resolve("spill"), spoolBytes, scratchBytes);
+    var spoolFactory =
+        new SpoolFactory(
+            dataDirectory.resolve("spill"), spoolBytes, scratchLimit::measureByteCount);
     var driver = new PostgresDriver(System::getenv);
     gateway =
         new SourceGateway(
@@ -122,6 +123,8 @@ public final class Node implements AutoCloseable {
     var telemetry =
         new ClusterTelemetry(() -> config, dataDirectory, exchange, membership, gateway);
     closer.register(telemetry::close);
+    telemetry.setSpoolCapacity(
+        () -> SpoolFactory.computeUserCapacity(spoolBytes, scratchLimit.getByteCount()));
 
     var engine = new Engine(spoolFactory, Runtime.getRuntime().availableProcessors());
     closer.register(engine::close);

@@ -227,8 +227,7 @@ public final class ScanSchedule {
             1e-6,
             expectedSeconds * Math.min(1, (double) layout.getPageCount() / (double) pageCount));
     long minChunkPageCount = Math.ceilDiv(pageCount, Math.max(1, chunking.maxChunkCount()));
-    if (minChunkPageCount > 2 * Operation.Chunking.MAX_CHUNK_PAGE_COUNT) {
-      // Such chunks would leave the cache before they are used, so they read their own pages.
+    if (!Operation.Chunking.canSharePass(pageCount, chunking.maxChunkCount())) {
       var scan =
           new Scan(table, user, new ScanCursor(layout, 0, minChunkPageCount, 0, cpuSeconds), null);
       scans.add(scan);

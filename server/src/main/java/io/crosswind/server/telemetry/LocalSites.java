@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** The sites that this node measures: itself and the servers whose gateway it is. */
@@ -24,6 +25,7 @@ final class LocalSites {
   private final SourceGateway gateway;
 
   private final NodeMonitor node;
+  private volatile LongSupplier spoolCapacity = () -> 0;
   private final Map<String, ServerMonitor> servers = new ConcurrentHashMap<>();
   private final Map<String, RegionPath> pathsByRegion = new ConcurrentHashMap<>();
 
@@ -32,6 +34,10 @@ final class LocalSites {
     this.gateway = gateway;
 
     node = new NodeMonitor();
+  }
+
+  void setSpoolCapacity(LongSupplier capacity) {
+    spoolCapacity = capacity;
   }
 
   void recordDeferral() {
@@ -69,7 +75,7 @@ final class LocalSites {
     ClusterConfig currentConfig = config.get();
     double maxLagSeconds = (double) currentConfig.limits().maxReplicaLagMs() / 1000;
     List<Report> reports = new ArrayList<>();
-    reports.add(node.createReport());
+    reports.add(node.createReport(spoolCapacity.getAsLong()));
     for (ServerActivity activity : gateway.listOwnedServers()) {
       var report =
           (Report.ServerReport)

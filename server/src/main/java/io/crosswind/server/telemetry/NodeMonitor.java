@@ -74,12 +74,13 @@ final class NodeMonitor {
     }
   }
 
-  synchronized Report createReport() {
+  synchronized Report createReport(long spoolByteCount) {
     double nowSeconds = MonotonicClock.readSeconds();
     LoadState load = site.getState(nowSeconds, coreCount);
     // A burst's planning ends, whereas that of a lasting overload keeps delaying the stages.
     boolean isInSlowStart = nowSeconds - lastDeferralSeconds < THROUGHPUT_LIMIT_SECONDS;
-    return new Report.NodeReport(isInSlowStart ? throughput.limitSlowdown(nowSeconds, load) : load);
+    return new Report.NodeReport(
+        isInSlowStart ? throughput.limitSlowdown(nowSeconds, load) : load, spoolByteCount);
   }
 
   private static double measureSlowdown() {

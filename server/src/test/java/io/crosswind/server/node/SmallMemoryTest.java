@@ -2,7 +2,6 @@ package io.crosswind.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosswind.server.IntermittentFailure;
 import io.crosswind.server.postgres.PostgresConnection;
 import java.sql.Connection;
 import java.util.List;
@@ -14,8 +13,6 @@ class SmallMemoryTest {
   private static final String PAIRS = "orders o JOIN customers c ON c.id <> o.customer_id";
 
   @Test
-  @IntermittentFailure(
-      "the spill limit is computed only at start-up, which fails a run that spills")
   void raisesTheSpillLimitAfterDiskSpaceIsFreed() throws Exception {
     try (TestCluster cluster = TestCluster.startWithMemory(16)) {
       var freeByteCount = new AtomicLong(4 << 20);

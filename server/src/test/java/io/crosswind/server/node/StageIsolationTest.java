@@ -11,6 +11,8 @@ import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -19,6 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A query that has lost a node runs its large stages outside the heaps of the other nodes. */
 class StageIsolationTest {
+  private static final String ISOLATION_MESSAGE =
+      "runs in the private PostgreSQL after the loss of a node";
   private static final String VIEW_SQL =
       """
       CREATE FUNCTION wait_for_gate() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
@@ -66,12 +70,36 @@ class StageIsolationTest {
   }
 
   @Test
-  void largeStageRunsInPostgresAfterAWorkerIsKilled(@TempDir Path directory) throws Exception {
+  void largeStageRunsInPostgresAfterItsWorkerIsKilled(@TempDir Path directory) throws Exception {
+    // The slow link keeps the join beside the notes, on the node that is killed.
+    String conditions =
+        """
+        {"servers": [], "links": [{"after_ms": 0, "from_region": "r1", "to_region": "r0", "rtt_ms": 1, "mbit_s": 0.1, "loss": 0},
+          {"after_ms": 0, "from_region": "r1", "to_region": "r2", "rtt_ms": 1, "mbit_s": 0.1, "loss": 0}]}\
+        """;
+    String sql =
+        """
+        SELECT count(n.note || c.id::text) - 20001
+        FROM (TABLE sales.gated_notes UNION ALL TABLE sales.old_notes) n FULL JOIN crm.customers c ON c.id = n.id % 20 + 1\
+        """;
+    assertThat(killGatewayDuringQuery(directory, conditions, sql)).contains(ISOLATION_MESSAGE);
+  }
+
+  @Test
+  void largeStageStaysInJavaAfterANodeWithoutOperatorsIsKilled(@TempDir Path directory)
+      throws Exception {
+    assertThat(killGatewayDuringQuery(directory, "", SQL)).doesNotContain(ISOLATION_MESSAGE);
+  }
+
+  /** Returns the logs of the surviving nodes. */
+  private static String killGatewayDuringQuery(Path directory, String assumedConditions, String sql)
+      throws Exception {
     directory.toFile().setExecutable(true, false);
     try (var source = new TestPostgres(directory.resolve("source"));
         PostgresConnection gate = source.openConnection("postgres")) {
       gate.executeScript(
           VIEW_SQL
+              + "CREATE TABLE old_notes AS SELECT id, md5(id::text) AS note FROM generate_series(1, 20000) id; ANALYZE old_notes;"
               + "CREATE TABLE customers AS SELECT generate_series(1, 20) AS id; SELECT pg_advisory_lock(42)");
       String sections =
           """
@@ -90,7 +118,15 @@ class StageIsolationTest {
         coordinator.waitUntilQuerySucceeds(
             "SELECT FROM crm.customers JOIN sales.customers USING (id)");
         spare.waitUntilQuerySucceeds("SELECT FROM crm.customers JOIN sales.customers USING (id)");
-        Future<List<String>> rows = executor.submit(() -> coordinator.querySortedRows("root", SQL));
+        Future<List<String>> rows =
+            executor.submit(() -> {
+              try (Connection connection = coordinator.openConnection("root");
+                  Statement statement = connection.createStatement()) {
+                statement.execute(
+                    "SET crosswind.assumed_conditions = '%s'".formatted(assumedConditions));
+                return TestCluster.queryRows(connection, sql);
+              }
+            });
         TestPostgres.waitUntil(() ->
             source.queryLong("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
                 == 1);
@@ -99,8 +135,7 @@ class StageIsolationTest {
         gate.executeScript("SELECT pg_advisory_unlock(42)");
 
         assertThat(rows.get()).containsExactly("39999");
-        assertThat(Files.readString(coordinator.logFile()) + Files.readString(spare.logFile()))
-            .contains("runs in the private PostgreSQL after the loss of a node");
+        return Files.readString(coordinator.logFile()) + Files.readString(spare.logFile());
       }
     }
   }

@@ -8,13 +8,19 @@ import com.google.common.collect.Maps;
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.ClusterState;
 import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.LinkState;
+import io.crosswind.planner.cost.LoadState;
+import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.cost.SpoolDemand;
 import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.dialect.PostgresDialect;
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.search.PlanSpace;
 import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.local.process.LocalOptions;
@@ -23,6 +29,7 @@ import io.crosswind.server.postgres.TestPostgres;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
@@ -30,11 +37,16 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plans over the stated statistics of sources of 20 and 200 GB. */
 class LargeFleetPlanTest {
   private static final String MONTH =
       "o.order_date BETWEEN DATE '2022-03-01' AND DATE '2022-03-30'";
+
+  private static final String WHOLE_JOIN =
+      "SELECT o.channel, sum(s.weight) FROM orders o JOIN shipments s ON %s WHERE o.amount >= 5000 GROUP BY 1";
 
   private static LocalDatabase database;
 
@@ -106,6 +118,141 @@ class LargeFleetPlanTest {
       assertThat(TestBatches.listRows(connection.execute(sql).batches()))
           .containsExactlyInAnyOrder(List.of("1", "25"), List.of("26", "26"), List.of("40", "50"));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "o.id, s.weight FROM orders o JOIN shipments s ON s.order_id = o.id WHERE o.branch = 3 AND s.depot IN (3, 4, 9) AND o.order_date >= DATE '2022-01-01'",
+        "sum(s.weight * o.amount) FROM orders o JOIN shipments s ON s.order_id = o.id WHERE "
+            + MONTH,
+        "c.segment, sum(s.weight) FROM orders o JOIN customers c ON c.id = o.customer_id LEFT JOIN shipments s ON s.order_id = o.id AND s.depot = 7 WHERE o.branch = 0 AND "
+            + MONTH
+            + " GROUP BY 1",
+        "count(*) FROM shipments s WHERE s.depot = 1 AND s.ship_date > DATE '2022-08-01' AND NOT EXISTS (SELECT FROM orders o WHERE o.id = s.order_id AND o.branch IN (1, 2) AND o.channel = 1)"
+      })
+  void readsDependentRangesAtTheSameTime(String selection) {
+    Plan plan = createPlan("SELECT " + selection);
+    Prediction prediction =
+        createCostModel(LargeFleet.createCluster())
+            .predictPlan(plan, ExecutionProgress.NOT_STARTED);
+    assertThat(plan.stages())
+        .filteredOn(stage ->
+            stage.work().expected().pageReads().stream()
+                .anyMatch(reads -> reads.sequentialPageCount() > 10_000))
+        .hasSizeGreaterThan(1)
+        .allMatch(stage -> requireNonNull(prediction.stages().get(stage.id())).startSeconds() < 1)
+        .allMatch(stage ->
+            stage.work().expected().pageReads().stream()
+                .allMatch(reads -> reads.sequentialPageCount() < 1e6));
+  }
+
+  @Test
+  void estimatesARangeReadAtTheRateOfTheDisk() {
+    Plan plan = createPlan("SELECT id, amount FROM orders o WHERE branch = 3 AND " + MONTH);
+    double readSeconds =
+        plan.stages().getFirst().work().expected().pageReads().getFirst().sequentialPageCount()
+            * 31e-6;
+    assertThat(
+            createCostModel(LargeFleet.createCluster())
+                .predictPlan(plan, ExecutionProgress.NOT_STARTED)
+                .seconds())
+        .isBetween(readSeconds, 1.1 * readSeconds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"o.branch = 9 AND", ""})
+  void joinsADimensionAtTheNodesIfItWouldKeepAScanFromSharingItsPass(String partitionFilter) {
+    String sql =
+        "SELECT c.segment, sum(o.amount * c.id) FROM orders o JOIN customers c ON c.id = o.customer_id WHERE %s o.amount >= 5000 GROUP BY 1";
+    assertThat(listStatements(createPlan(sql.formatted(partitionFilter))))
+        .allMatch(each ->
+            each.chunking() != null
+                && Operation.Chunking.canSharePass(
+                    each.chunking().pageCount(), each.chunking().maxChunkCount()));
+  }
+
+  @Test
+  void givesEachNodePartitionsInProportionToItsSpeed() {
+    ClusterState.Builder cluster =
+        LargeFleet.createCluster()
+            .addNode("n0", "n0", LoadState.of(8, 8, 1))
+            .addNode("n4", "n4", LoadState.of(4, 4, 4));
+    for (int index = 0; index < LargeFleet.REGION_COUNT; index++) {
+      for (int other = 0; other < index; other++) {
+        cluster.addSymmetricLink("n" + index, "n" + other, LinkState.of(0.1, 120e6));
+      }
+    }
+    Plan plan = createPlan(LargeFleet.OF_20_GB, cluster, WHOLE_JOIN.formatted("s.order_id = o.id"));
+    assertThat(plan.stages())
+        .filteredOn(stage ->
+            stage.inputs().stream().anyMatch(input -> input.projection().partitioning() != null))
+        .extracting(stage -> stage.site().node())
+        .containsExactly("n0", "n0", "n0", "n0", "n1", "n1", "n2", "n2", "n3", "n3", "n4");
+  }
+
+  @Test
+  void spreadsAJoinThatWouldExceedTheSpillSpaceOfOneNode() {
+    String sql =
+        "SELECT sum(s.weight * o.amount) FROM orders o JOIN shipments s ON s.order_id = o.id WHERE o.branch IN (0, 1) AND s.depot IN (0, 1, 6)";
+    ClusterState.Builder smallCoordinator =
+        LargeFleet.createCluster().addNode("n0", "n0", LoadState.of(4, 4, 1), 1L << 30);
+    CostModel costModel = createCostModel(smallCoordinator);
+    assertThat(
+            SpoolDemand.computePenaltySeconds(
+                costModel, createPlan(LargeFleet.OF_20_GB, smallCoordinator, sql)))
+        .isLessThan(SpoolDemand.computePenaltySeconds(costModel, createPlan(sql)));
+  }
+
+  @Test
+  void refusesAJoinThatCannotFitWithTheSizeThatItNeeds() {
+    String sql = WHOLE_JOIN.formatted("s.tracking_code = o.tracking_code");
+    assertThat(findSpaceError(LargeFleet.OF_20_GB, 6, sql).orElseThrow().message())
+        .matches(
+            "the query needs about \\d{5} MB of spill space on node .* limit there is 6144 MB.*");
+    assertThat(findSpaceError(LargeFleet.OF_20_GB, 20, sql)).isEmpty();
+    assertThat(findSpaceError(LargeFleet.OF_200_GB, 20, sql)).isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM orders o JOIN shipments s USING (tracking_code) WHERE o.note NOT LIKE '%care%'",
+        "SELECT count(*) FROM orders o JOIN shipments s USING (tracking_code) WHERE o.amount > 400000 AND o.channel < 2",
+        "SELECT count(*) FROM (SELECT FROM orders o JOIN shipments s USING (tracking_code) LIMIT 5) t",
+        "SELECT max(o.note || s.note) FROM orders o JOIN shipments s ON s.order_id = o.id",
+        "SELECT tracking_code FROM orders"
+      })
+  void acceptsAQueryThatMayFilterCompressOrStopEarly(String sql) {
+    assertThat(findSpaceError(LargeFleet.OF_200_GB, 7, sql)).isEmpty();
+  }
+
+  @Test
+  void plansTenTimesTheDataWithNoMoreStages() {
+    for (String sql :
+        List.of(
+            WHOLE_JOIN.formatted("s.order_id = o.id"),
+            WHOLE_JOIN.formatted("s.order_id = o.id AND " + MONTH))) {
+      assertThat(createPlan(LargeFleet.OF_200_GB, LargeFleet.createCluster(), sql).stages())
+          .hasSizeLessThanOrEqualTo(
+              createPlan(sql).stages().size()
+                  + 2 * LargeFleet.REGION_COUNT * LargeFleet.REGION_COUNT);
+    }
+  }
+
+  private static Optional<QueryError> findSpaceError(
+      LargeFleet fleet, long spoolGibibytes, String sql) {
+    ClusterState.Builder cluster = LargeFleet.createCluster();
+    for (int index = 0; index < LargeFleet.REGION_COUNT; index++) {
+      cluster.addNode("n" + index, "n" + index, LoadState.of(4, 4, 1), spoolGibibytes << 30);
+    }
+    PlanSpace plans =
+        PlanFixtures.createPlanSpace(
+            database, fleet.createCatalog(), SessionSettings.createDefault("UTC"), sql, Set.of());
+    var _ =
+        plans.choosePlan(
+            createCostModel(cluster), ExecutionProgress.NOT_STARTED, new SplittableRandom(1));
+    return plans.findSpaceError();
   }
 
   private static Plan createPlan(String sql) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -46,7 +47,7 @@ final class BackendMemoryMonitor {
   private boolean isChecking;
   private volatile @Nullable TemporaryFileLimit temporaryFileLimit;
 
-  private record TemporaryFileLimit(File directory, long maxByteCount) {}
+  private record TemporaryFileLimit(File directory, LongSupplier maxByteCount) {}
 
   private static final class Backend {
     final int processId;
@@ -68,7 +69,7 @@ final class BackendMemoryMonitor {
     return Math.max(1L << 30, (totalByteCount - Runtime.getRuntime().maxMemory()) / 2);
   }
 
-  void limitTemporaryFiles(Path dataDirectory, long maxTemporaryByteCount) {
+  void limitTemporaryFiles(Path dataDirectory, LongSupplier maxTemporaryByteCount) {
     temporaryFileLimit =
         new TemporaryFileLimit(
             dataDirectory.resolve("base", "pgsql_tmp").toFile(), maxTemporaryByteCount);
@@ -121,7 +122,7 @@ final class BackendMemoryMonitor {
         Map<Integer, Long> byteCounts = readTemporaryBytes(limit.directory());
         enforceLimit(
             Maps.toMap(backends, backend -> byteCounts.getOrDefault(backend.processId, 0L)),
-            limit.maxByteCount(),
+            limit.maxByteCount().getAsLong(),
             SqlState.DISK_FULL,
             "no space for temporary files");
       }

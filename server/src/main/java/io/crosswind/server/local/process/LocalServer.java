@@ -231,7 +231,9 @@ public final class LocalServer implements AutoCloseable {
         .put("max_locks_per_transaction", "512")
         .put("shared_buffers", "256MB")
         .put("work_mem", "64MB")
-        .put("temp_file_limit", Math.min(options.maxTempBytes() >> 10, Integer.MAX_VALUE) + "kB")
+        .put(
+            "temp_file_limit",
+            Math.min(options.maxProcessTempBytes() >> 10, Integer.MAX_VALUE) + "kB")
         .put("max_parallel_workers_per_gather", Integer.toString(Math.min(4, CORE_COUNT / 2)))
         .put("jit", "off")
         .put("random_page_cost", "1.1")

@@ -47,7 +47,7 @@ class BackendMemoryMonitorTest {
     try (var process =
             PostgresProcess.start(PostgresInstallation.findBinaryDirectory(), directory, Map.of());
         var pool = createPool(process, monitor)) {
-      monitor.limitTemporaryFiles(process.getDataDirectory(), 32 << 20);
+      monitor.limitTemporaryFiles(process.getDataDirectory(), () -> 32 << 20);
       long nextValue =
           pool.useConnection(
               new CancellationToken(),
