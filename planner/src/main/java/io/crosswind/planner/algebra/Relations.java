@@ -441,4 +441,11 @@ public final class Relations {
   public static String formatTree(Relation relation) {
     return new TreeFormatter().formatTree(relation);
   }
+
+  /** Returns the first operator of {@code relation} that is no projection or filter. */
+  public static Relation skipRowwiseOperators(Relation relation) {
+    return relation instanceof Project || relation instanceof Filter
+        ? skipRowwiseOperators(listInputs(relation).getFirst())
+        : relation;
+  }
 }

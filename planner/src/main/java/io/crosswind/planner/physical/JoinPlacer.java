@@ -25,6 +25,8 @@ import io.crosswind.planner.dataflow.FragmentInput;
 import io.crosswind.planner.dataflow.Placement;
 import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.dataflow.Task;
+import io.crosswind.planner.dataflow.Timeline;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.transfer.KeyFilter;
 import java.util.ArrayList;
@@ -49,6 +51,9 @@ final class JoinPlacer {
 
   /** A smaller join ends before a difference between its nodes matters. */
   private static final double MIN_WEIGHTED_ROW_COUNT = 10e6;
+
+  /** A result whose first rows come at once may take this much longer to its last row. */
+  private static final double MAX_STREAMING_SLOWDOWN = 1.25;
 
   private final PlanBuilder builder;
   private final LogicalQuery query;
@@ -180,7 +185,30 @@ final class JoinPlacer {
         join.kind() == JoinKind.FULL || !query.isEnabled(Rewrite.GATEWAY_FILTER)
             ? null
             : findKeys(join, left, right);
-    return inputs == null ? null : new TrackJoin(dataflow, query.allocator, inputs).placeJoin(join);
+    if (inputs == null) {
+      return null;
+    }
+    Dataset joined = new TrackJoin(dataflow, query.allocator, inputs).placeJoin(join);
+    if (!canStream(join, inputs, joined)) {
+      return joined;
+    }
+    // No row passes a summary before the last left row has arrived.
+    Timeline timeline = dataflow.getTimeline();
+    Dataset streamed = gatherInputs(join, left, right, builder.costModel.getCoordinatorNode());
+    return timeline.predictDeliverySeconds(streamed)
+            < MAX_STREAMING_SLOWDOWN * timeline.predictDeliverySeconds(joined)
+        ? null
+        : joined;
+  }
+
+  /** Returns whether a join is the query's large result, and both inputs arrive in key order. */
+  private boolean canStream(Join join, KeyedInputs inputs, Dataset joined) {
+    return join.kind() == JoinKind.INNER
+        && joined.rowCount() >= Operation.Evaluate.MIN_STREAMED_ROW_COUNT
+        && Relations.skipRowwiseOperators(query.root) instanceof Join
+        && Relations.listScans(query.root).size() == 2
+        && KeyRangePrediction.isInStorageOrder(inputs.left(), inputs.leftKeys().getFirst())
+        && KeyRangePrediction.isInStorageOrder(inputs.right(), inputs.rightKeys().getFirst());
   }
 
   /** Sends the right rows to the sources of the left ones, which join them. */

@@ -296,6 +296,10 @@ final class KeyRangePrediction {
         : relation;
   }
 
+  static boolean isInStorageOrder(Dataset rows, Variable column) {
+    return getCorrelation(rows, column) >= MIN_CORRELATION;
+  }
+
   private double countOrderValues() {
     ColumnStatistics statistics = source.getEstimate().findColumnStatistics(orderColumn);
     return statistics == null ? 0 : statistics.distinctCount();

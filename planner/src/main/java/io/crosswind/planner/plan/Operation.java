@@ -185,6 +185,9 @@ public sealed interface Operation {
    * @param spillSeed if not 0, the stage spills at points that this seed draws, whatever its size
    */
   record Evaluate(Relation relation, int spillSeed) implements Operation {
+    /** A stage that ends in an inner join with this many expected rows returns them early. */
+    public static final double MIN_STREAMED_ROW_COUNT = 300_000;
+
     public Evaluate(Relation relation) {
       this(relation, 0);
     }

@@ -58,7 +58,8 @@ public final class Engine implements AutoCloseable {
       SessionSettings settings,
       int postgresVersion,
       Collations collations,
-      String user) {}
+      String user,
+      double expectedRowCount) {}
 
   /** Runs a stage to its end, with the calling thread as its driver. Tasks call {@code output}. */
   public void runStage(
@@ -165,7 +166,8 @@ public final class Engine implements AutoCloseable {
                     request.postgresVersion(),
                     request.collations(),
                     spools,
-                    relation)
+                    relation,
+                    request.expectedRowCount() >= Operation.Evaluate.MIN_STREAMED_ROW_COUNT)
                 .compileRelation(relation, relation.columns(), true);
         yield relation.columns().isEmpty()
             ? new MapOperator(

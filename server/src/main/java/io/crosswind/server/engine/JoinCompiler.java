@@ -12,6 +12,7 @@ import io.crosswind.server.engine.operator.HashJoin;
 import io.crosswind.server.engine.operator.JoinDefinition;
 import io.crosswind.server.engine.operator.JoinDefinition.KeyAlternative;
 import io.crosswind.server.engine.operator.RangeCondition;
+import io.crosswind.server.engine.operator.StreamingJoin;
 import io.crosswind.server.engine.runtime.RowSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,13 +90,19 @@ final class JoinCompiler {
                     ExpressionCompiler.getStorageType(column.type(), compiler.getSettings()))
                 .toList(),
             leftColumns.size());
-    return new HashJoin(
-        compiler.getContext(),
-        definition,
-        JoinDefinition.Output.listOutputs(join.kind()),
-        compiler.compileRelation(join.left(), leftColumns, false),
-        compiler.compileRelation(join.right(), rightColumns, false),
-        0);
+    RowSource left = compiler.compileRelation(join.left(), leftColumns, false);
+    RowSource right = compiler.compileRelation(join.right(), rightColumns, false);
+    return join.kind() == Relation.JoinKind.INNER
+            && !equalities.isEmpty()
+            && compiler.isStreamed(join)
+        ? new StreamingJoin(compiler.getContext(), definition, left, right)
+        : new HashJoin(
+            compiler.getContext(),
+            definition,
+            JoinDefinition.Output.listOutputs(join.kind()),
+            left,
+            right,
+            0);
   }
 
   private static RangeCondition compileRange(

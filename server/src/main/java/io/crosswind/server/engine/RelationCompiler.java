@@ -45,6 +45,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles one stage's algebra. Each operator gets only the columns that it or its consumers read.
@@ -59,6 +60,7 @@ final class RelationCompiler {
   private final Collations collations;
   private final List<List<Spool>> inputs;
   private final VariableAllocator allocator;
+  private final @Nullable Relation streamedOperator;
 
   /** Rows, and the variable in each of their columns. */
   record Rows(RowSource source, List<Variable> layout) {}
@@ -72,7 +74,9 @@ final class RelationCompiler {
       int postgresVersion,
       Collations collations,
       List<List<Spool>> inputs,
-      Relation root) {
+      Relation root,
+      boolean hasLargeOutput) {
+    streamedOperator = hasLargeOutput ? Relations.skipRowwiseOperators(root) : null;
     this.context = context;
     this.gate = gate;
     this.settings = settings;
@@ -102,6 +106,11 @@ final class RelationCompiler {
 
   StageContext getContext() {
     return context;
+  }
+
+  /** Returns whether the rows of {@code operator} are many, and leave the stage as they appear. */
+  boolean isStreamed(Relation operator) {
+    return operator.equals(streamedOperator);
   }
 
   OutputGate getGate() {

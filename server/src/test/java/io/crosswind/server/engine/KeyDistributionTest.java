@@ -252,7 +252,8 @@ class KeyDistributionTest {
             SessionSettings.createDefault("UTC"),
             15,
             null,
-            "user"),
+            "user",
+            0),
         batches::add,
         _ -> {},
         new CancellationToken());

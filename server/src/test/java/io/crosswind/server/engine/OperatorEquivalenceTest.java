@@ -434,7 +434,8 @@ class OperatorEquivalenceTest {
             settings,
             postgresVersion,
             new PostgresCollations(createSupport()),
-            "user");
+            "user",
+            0);
     var cancellation = new CancellationToken();
     Set<Thread> busyThreads = ConcurrentHashMap.newKeySet();
     List<CompletableFuture<Void>> joins =
@@ -532,7 +533,8 @@ class OperatorEquivalenceTest {
             settings,
             postgresVersion,
             new PostgresCollations(createSupport()),
-            "user"),
+            "user",
+            0),
         outputBatches::add,
         waitListener,
         cancellation);

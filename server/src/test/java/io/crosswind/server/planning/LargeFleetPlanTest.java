@@ -255,6 +255,15 @@ class LargeFleetPlanTest {
     return plans.findSpaceError();
   }
 
+  @Test
+  void joinsAnExportWithoutWaitingForAKeySummary() {
+    Plan plan =
+        createPlan(
+            "SELECT o.id, o.tracking_code, s.carrier, s.weight FROM orders o JOIN shipments s ON s.order_id = o.id WHERE o.branch = 3 AND s.depot IN (3, 4, 9, 16) AND o.order_date > DATE '2021-10-01'");
+    assertThat(plan.stages())
+        .noneMatch(stage -> stage.operation() instanceof Operation.KeySummaryBuild);
+  }
+
   private static Plan createPlan(String sql) {
     return createPlan(LargeFleet.OF_20_GB, LargeFleet.createCluster(), sql);
   }

@@ -4,9 +4,12 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.engine.runtime.BatchSizes;
 import io.crosswind.server.engine.runtime.RowSource;
+import io.crosswind.server.engine.runtime.SpoolPosition;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A filter or a projection: {@code function} maps each row to at most one row.
@@ -50,6 +53,16 @@ public record MapOperator(RowSource input, UnaryOperator<Batch> function, int ne
   @Override
   public void onCompletion(LongConsumer action) {
     input.onCompletion(action);
+  }
+
+  @Override
+  public Optional<SpoolPosition> findArrivedRows() {
+    return input.findArrivedRows();
+  }
+
+  @Override
+  public RowSource sliceRows(SpoolPosition start, @Nullable SpoolPosition end) {
+    return new MapOperator(input.sliceRows(start, end), function, newColumnCount);
   }
 
   @Override

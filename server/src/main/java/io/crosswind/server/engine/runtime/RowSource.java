@@ -1,8 +1,10 @@
 package io.crosswind.server.engine.runtime;
 
 import io.crosswind.server.batch.Batch;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** An operator with its inputs. */
 public interface RowSource {
@@ -33,4 +35,20 @@ public interface RowSource {
    * an action for each that releases it.
    */
   default void startEarlyBuilds(Consumer<Runnable> releaseCollector) {}
+
+  /**
+   * Returns the rows that have arrived, or empty if this source does not read spools row by row.
+   */
+  default Optional<SpoolPosition> findArrivedRows() {
+    return Optional.empty();
+  }
+
+  /**
+   * Returns the rows between two results of {@link #findArrivedRows}.
+   *
+   * @param end null for all rows after {@code start}
+   */
+  default RowSource sliceRows(SpoolPosition start, @Nullable SpoolPosition end) {
+    throw new UnsupportedOperationException(getClass() + " has no positions");
+  }
 }

@@ -1,12 +1,15 @@
 package io.crosswind.server.engine.runtime;
 
+import com.google.common.primitives.Ints;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.Spool;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of some spools, as they arrive. The tasks decode and read back the batches.
@@ -22,12 +25,55 @@ public record SpoolScan(StageContext context, List<Spool> spools, boolean isOrde
 
   @Override
   public void produceRows(Consumer<Batch> sink) {
-    int[] nextIndexes = new int[spools.size()];
+    produceRows(new int[spools.size()], null, sink);
+  }
+
+  @Override
+  public Optional<SpoolPosition> findArrivedRows() {
+    List<List<Spool.Morsel>> morsels =
+        spools.stream().map(spool -> spool.readTail(0).morsels()).toList();
+    return Optional.of(
+        new SpoolPosition(
+            morsels.stream().map(List::size).toList(),
+            morsels.stream().flatMap(List::stream).mapToLong(Spool.Morsel::rowCount).sum()));
+  }
+
+  @Override
+  public RowSource sliceRows(SpoolPosition start, @Nullable SpoolPosition end) {
+    return new RowSource() {
+      @Override
+      public void produceRows(Consumer<Batch> sink) {
+        SpoolScan.this.produceRows(Ints.toArray(start.batchCounts()), end, sink);
+      }
+
+      @Override
+      public long getMaxRowCount() {
+        long endRowCount = end == null ? SpoolScan.this.getMaxRowCount() : end.rowCount();
+        return endRowCount == Long.MAX_VALUE ? endRowCount : endRowCount - start.rowCount();
+      }
+
+      @Override
+      public boolean isRescannable() {
+        return true;
+      }
+    };
+  }
+
+  /**
+   * Reads each spool from its entry of {@code nextIndexes} up to {@code end}, or to its last batch.
+   */
+  private void produceRows(int[] nextIndexes, @Nullable SpoolPosition end, Consumer<Batch> sink) {
     try (var tasks = new TaskGroup(context, isOrdered ? 1 : context.getMaxTaskCount())) {
       while (true) {
         List<CompletableFuture<?>> changes = new ArrayList<>();
         for (int index = 0; index < spools.size(); index++) {
           Spool.Tail tail = spools.get(index).readTail(nextIndexes[index]);
+          if (end != null) {
+            tail =
+                new Spool.Tail(
+                    tail.morsels().subList(0, end.batchCounts().get(index) - nextIndexes[index]),
+                    null);
+          }
           nextIndexes[index] += tail.morsels().size();
           for (Spool.Morsel morsel : tail.morsels()) {
             if (morsel.rowCount() > 0) {

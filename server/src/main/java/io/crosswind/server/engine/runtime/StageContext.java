@@ -7,6 +7,7 @@ import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
@@ -163,6 +164,19 @@ public final class StageContext implements TaskRunner {
     driver.join();
     changeActiveDriverCount(1);
     cancellation.throwIfCancelled();
+  }
+
+  /** Waits for input for {@code millis}. Only the driver calls this. */
+  public void pauseDriver(long millis) {
+    changeActiveDriverCount(-1);
+    try {
+      var _ =
+          cancellation.await(
+              new CompletableFuture<Boolean>()
+                  .completeOnTimeout(true, millis, TimeUnit.MILLISECONDS));
+    } finally {
+      changeActiveDriverCount(1);
+    }
   }
 
   /** A stage waits for input while none of its drivers is active. */

@@ -418,7 +418,8 @@ final class StageRun {
               Objects.requireNonNull(services.localDatabase().getCatalog().localProfile())
                   .majorVersion(),
               collations,
-              context.user());
+              context.user(),
+              stage.work().expected().rowCount());
       Runnable action =
           () -> {
             clock.markRunning();
