@@ -24,6 +24,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One constant evaluator](planner-constant-evaluation.md)
 - [Reading a key range before its keys are known](planner-key-range-prediction.md)
 - [Forwarding keys between gateways](planner-key-forwarding.md)
+- [Plans for sources of 20 GB and more](planner-real-size.md)
 - [Late fetch, gateway filters and skewed lookups](planner-late-fetch-and-gateway-filters.md)
 - [Named rules and plan validation](planner-plan-validation.md)
 - [Semi-join reductions as optional conjuncts](planner-reductions.md)
