@@ -33,6 +33,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -144,22 +145,30 @@ final class SourcePlanner {
     }
     applied.forEach(filter -> ((Dataset) filter.source()).share());
     for (KeyFilter filter : filters) {
+      Predicate<KeyFilter> isSameKey =
+          each ->
+              each.source().equals(filter.source())
+                  && each.target().equals(filter.target())
+                  && each.key().equals(filter.key());
+      // A reduction that lost because it waits for its keys may still win with a predicted range.
       boolean isOnlyReduction =
-          !applied.isEmpty()
-              && applied.stream()
-                  .allMatch(each ->
-                      each.source().equals(filter.source())
-                          && each.target().equals(filter.target())
-                          && each.key().equals(filter.key()));
+          applied.isEmpty()
+              ? reductions.stream().map(List::getFirst).anyMatch(isSameKey)
+              : applied.stream().allMatch(isSameKey);
       KeyRangePrediction prediction =
           isOnlyReduction ? KeyRangePrediction.find(builder, relation, filter).orElse(null) : null;
       if (prediction != null) {
         Dataset reduced = best;
-        return builder.chooseDataset(
-            query.getKey(relation, "prediction"),
-            List.of(() -> reduced, () -> prediction.planStatements(relation, location)),
-            _ -> filter.source().rowCount() >= MIN_RANGE_KEY_COUNT && prediction.isPromising(),
-            scorer);
+        Dataset chosen =
+            builder.chooseDataset(
+                query.getKey(relation, "prediction"),
+                List.of(() -> reduced, () -> prediction.planStatements(relation, location)),
+                _ -> filter.source().rowCount() >= MIN_RANGE_KEY_COUNT && prediction.isPromising(),
+                scorer);
+        if (!chosen.equals(reduced)) {
+          ((Dataset) filter.source()).share();
+        }
+        return chosen;
       }
     }
     return best;

@@ -164,8 +164,9 @@ class LargeFleetPlanTest {
   @ValueSource(strings = {"o.branch = 9 AND", ""})
   void joinsADimensionAtTheNodesIfItWouldKeepAScanFromSharingItsPass(String partitionFilter) {
     String sql =
-        "SELECT c.segment, sum(o.amount * c.id) FROM orders o JOIN customers c ON c.id = o.customer_id WHERE %s o.amount >= 5000 GROUP BY 1";
-    assertThat(listStatements(createPlan(sql.formatted(partitionFilter))))
+        "SELECT c.segment, sum(o.amount * c.id) FROM orders o JOIN customers c ON c.id = o.customer_id WHERE %s o.amount >= 5000 GROUP BY 1"
+            .formatted(partitionFilter);
+    assertThat(listStatements(createPlan(sql)))
         .allMatch(each ->
             each.chunking() != null
                 && Operation.Chunking.canSharePass(
