@@ -265,6 +265,18 @@ class LargeFleetPlanTest {
         .noneMatch(stage -> stage.operation() instanceof Operation.KeySummaryBuild);
   }
 
+  @Test
+  void predictsNoRangeFromBoundsThatAnotherStageSupplies() {
+    String sql =
+        """
+        SELECT sum(s.weight) FROM shipments d JOIN orders o ON o.order_date BETWEEN d.ship_date - 30 AND d.ship_date
+        JOIN shipments s ON s.order_id = o.id WHERE d.depot = 20 AND d.order_id = 5 AND o.branch = 3 AND s.depot IN (3, 4)\
+        """;
+    assertThat(listStatements(createPlan(sql)))
+        .anyMatch(each -> each.sql().contains("::date[]"))
+        .noneMatch(each -> each.sql().contains("LIMIT"));
+  }
+
   private static Plan createPlan(String sql) {
     return createPlan(LargeFleet.OF_20_GB, LargeFleet.createCluster(), sql);
   }
