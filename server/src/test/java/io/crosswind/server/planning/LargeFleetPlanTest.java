@@ -124,7 +124,7 @@ class LargeFleetPlanTest {
   @ValueSource(
       strings = {
         "o.id, s.weight FROM orders o JOIN shipments s ON s.order_id = o.id WHERE o.branch = 3 AND s.depot IN (3, 4, 9) AND o.order_date >= DATE '2022-01-01'",
-        "sum(s.weight * o.amount) FROM orders o JOIN shipments s ON s.order_id = o.id WHERE "
+        "sum(s.weight * o.amount) FROM orders o JOIN shipments s ON s.order_id = o.id WHERE o.branch IN (0, 7, 14) AND s.depot < 8 AND "
             + MONTH,
         "c.segment, sum(s.weight) FROM orders o JOIN customers c ON c.id = o.customer_id LEFT JOIN shipments s ON s.order_id = o.id AND s.depot = 7 WHERE o.branch = 0 AND "
             + MONTH
