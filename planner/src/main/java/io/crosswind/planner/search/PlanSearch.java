@@ -18,8 +18,8 @@ import io.crosswind.planner.physical.LogicalQuery;
 import io.crosswind.planner.physical.PlanBuilder;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Input;
-import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
@@ -355,9 +355,6 @@ public final class PlanSearch implements PlanSpace {
                           || classifyAccess(stage).equals(access)))
           .toList();
     }
-
-    private double sumRemainingWork(Plan plan) {
-  }
 
     private double sumRemainingWork(List<Stage> stages) {
       Multiset<List<Object>> partitions = HashMultiset.create();
