@@ -114,7 +114,6 @@ final class KeyRangePrediction {
       if (conjunct instanceof Comparison(var comparator, Variable column, Scalar bound)
           && comparator != Comparator.NOT_EQUAL
           && Scalars.listVariables(bound).isEmpty()
-          && !Scalars.contains(bound, Scalar.InputArray.class::isInstance)
           && !Scalars.isVolatile(bound)
           && !Scalars.contains(
               bound, node -> node instanceof Subquery || node instanceof InputArray)
