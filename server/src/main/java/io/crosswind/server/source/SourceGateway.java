@@ -316,13 +316,19 @@ public final class SourceGateway implements AutoCloseable {
     return membership.getLogId() + " " + node.host() + ":" + node.clusterPort();
   }
 
-  /** A server without a session starts anew in another role, without the old one's failures. */
+  /**
+   * A server without a session starts anew in another role, without the old one's failures. A
+   * demotion keeps even an unresponsive session, as any can seem after a pause of this process.
+   */
   private boolean canChangeRole(OwnedServer server, Role role, long epoch) {
     return (server.isGateway()
             ? role == Role.GATEWAY && server.getEpoch() == epoch
             : role != Role.GATEWAY)
         || (membership.allowsStandbyGateway(server.getConfig().name())
-            && server.findSession().filter(ServerSession::isResponsive).isPresent());
+            && server
+                .findSession()
+                .filter(session -> role != Role.GATEWAY || session.isResponsive())
+                .isPresent());
   }
 
   /** Opens the sessions of one server under this node's identity at the time of its creation. */

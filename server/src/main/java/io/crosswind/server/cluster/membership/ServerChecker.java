@@ -76,7 +76,9 @@ public final class ServerChecker {
   /** Called often, by one thread. */
   public void checkServers(GatewayActivity activity) {
     snapshotAgeMillis = activity.snapshotAgeMillis();
-    if (!connectedServers.equals(activity.connectedServers())) {
+    // After a pause, a session seems unresponsive until it has read its answers, and would be
+    // fenced.
+    if (!connectedServers.equals(activity.connectedServers()) && !membership.isResuming()) {
       connectedServers = activity.connectedServers();
       onChange.run();
     }
