@@ -23,7 +23,8 @@ The source's planner must see the keys as a constant: only then does it hash the
 | An immutable expression that PostgreSQL folds | Rejected on paper: without a subquery it cannot add up gaps, which leaves about 4 bytes a key. |
 | **Expand into a setting, prepare the unchanged statement, and `EXECUTE` it with that setting as an argument** | Chosen. `EXECUTE` evaluates its arguments once, and a custom plan gets them as constants. All of it is in the same round trip. |
 
-`EXECUTE` holds its result until the end, as packing does, so both stop at an expected 32 MB. Statements that read views stay as they were.
+`EXECUTE` holds its result until the end, as packing does, so both stop at an expected 32 MB. Statements that read views send their keys as text. So do those behind a pooler,
+because PgBouncer can rename prepared statements from version 1.21 on.
 
 An integer is treated as text that ends in digits, so `WO-2026-000123` packs as well as `89999598154`, and signs, leading zeros and NULL need no case of their own. The prototype used UTF-8 as a
 variable-length integer, which works only in UTF-8 databases. Decimal digits at two a byte are within half a byte of that, and `encode(..., 'hex')` reads them in any encoding.
@@ -74,6 +75,8 @@ Logistics at scale 0.5, 5 sources, 12,000 queries an hour, seeds 51 and 52: 320 
 | Also page ranges, slots and the table check | CUBIC | 5.1 | 62.0 | 4.2, 13.8 |
 
 The changes of one row were not timed apart. With packing forced on for every statement, 3,442 generated executions had no wrong answer.
+
+One of them failed to plan. The fix of the predicted range had accepted every bound without a variable, which includes an element of the statement's own input, and copied it to a statement without inputs.
 
 ## Not built
 

@@ -120,6 +120,10 @@ final class ControlConnection {
     return !connection.isPinned();
   }
 
+  boolean isPooled() {
+    return connection.isPinned();
+  }
+
   /** Returns the number of the newest transaction. */
   synchronized long getTransactionCount() {
     return transactionCount;

@@ -393,6 +393,11 @@ final class PostgresSession implements ServerSession {
         && statement.countInputBytes() + statement.sql().length() < MAX_SHARING_BYTE_COUNT;
   }
 
+  /** Returns whether the connections pass through a pooler. */
+  boolean isPooled() {
+    return monitorControl.isPooled();
+  }
+
   boolean isFar() {
     return roundTripSeconds > FAR_ROUND_TRIP_SECONDS;
   }

@@ -15,10 +15,15 @@ import java.util.Optional;
 final class StatementArguments {
   private StatementArguments() {}
 
-  /** The expansion of an array needs the fixed {@code search_path}, which a view does not get. */
-  static ArrayArguments encodeArguments(SourceStatement statement, double roundTripSeconds) {
+  /**
+   * The expansion of an array needs the fixed {@code search_path}, which a view does not get. A
+   * pooler may rename a prepared statement, so that {@code EXECUTE} would not find it.
+   */
+  static ArrayArguments encodeArguments(SourceStatement statement, PostgresSession session) {
+    double roundTripSeconds = session.getRoundTripSeconds();
     boolean canPack =
-        ResultFormat.canHoldResult(statement.expectedByteCount())
+        !session.isPooled()
+            && ResultFormat.canHoldResult(statement.expectedByteCount())
             && statement.tables().stream().noneMatch(table -> table.traits().isView());
     var arguments = new ArrayArguments();
     for (SourceStatement.Input input : statement.inputs()) {
