@@ -87,3 +87,21 @@ against 5.5 to 6.6 s. The previous release's 194 and 47 were measured on another
 
 Still wrong: without a replica, two bursts of five had 9 and 87 refusals and ended after 2 s. Their backlog was not discounted, and in one
 the server's slowdown was estimated at 22. The run before had no refusal.
+
+## Ranges and equal statements
+
+Two more kinds of statement use the same queue, claims and shared snapshot.
+
+- **Ranges.** Without a key condition, the planner states a range of at most a tenth of the table, with constant bounds. Its bounds are the keys, and the shared scan selects from the least key to the greatest.
+  An OR of the members' ranges would cost up to 32 comparisons for each row. The gateway limits the span by the bounds' positions in the histogram.
+- **Equal statements** without anything volatile run once, up to an expected result of 2 MiB, and any number of members get the same batches.
+
+Bursts on four cores, alternating three times on one cluster; source CPU for each answer:
+
+| Burst | Without `merged_scans` | With |
+|---|---|---|
+| 150 different ranges of an unindexed column | 89, 66 and 64 ms | 72, 57 and 48 ms |
+| 300 month reports with 30 end dates, through three coordinators | 26, 16 and 19 ms | 17, 15 and 17 ms |
+
+The second difference is within the noise. Both gains are far below the keyed scans' above, probably because the nodes shared the sources' cores, so that little queued at the gateways; the merged statements were not counted.
+Only a query's first statement at a server can be merged, because a later one already has its snapshot. A range on an indexed column is never merged.
