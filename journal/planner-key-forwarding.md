@@ -32,3 +32,33 @@ Both are one pass over the finished plan (`KeyForwarder`). The simulator sees th
 - A guard's replica that only passed its rows on would be wrong: incomplete keys can empty a statement, and an inner join with an empty input ends without waiting for the real guard.
 - Five replicas of a failed guard counted as five failures, which multiplied a recursion's iterations by 1,024. They now count once.
 - The check of a lookup without keys waited a hop for its empty streams. It now ends with the keys. A semi join did that at first, but took one of a node's few streaming permits for each level.
+
+## Results
+
+Five regions, undisturbed, on four busy cores. Each query ran once with `disabled_rewrites = 'key_forwarding'` and once without, with equal rows. Mean ms.
+
+| Queries | What applies | Off | On |
+|---|---|---|---|
+| 20 recursions along a unique key, up to 5 deep, then a join | Both | 624 | 376 |
+| 20 recursions to children | Replicas; the first row only of the start | 496 | 371 |
+| 15 chains of five lookups from one uuid | First rows | 427 | 360 |
+| The same in the central layout | First rows | 596 | 528 |
+| 119 lookups and days of the logistics mix, before top-N had replicas | Both | 335 | 320 |
+
+A recursion has twice the stages. Its estimate errs by 25 to 44% at the median, since its depth is unknown. That of a first-row lookup errs by 12 to 17%, since its partition is.
+
+The benchmark ran at scale 0.5 and 12,000 queries an hour for 36 s, three fleets side by side on 32 cores, seed 53, 107 queries each. It compares `fda4b3c5` with `7ed77508`, which has other changes too.
+
+| Schema | p50 ms | p99 slowdown | Slowest lookup | Mean propagation, ms | Estimate error, % | Source CPU s | Node CPU s |
+|---|---|---|---|---|---|---|---|
+| Logistics, with replicas | 341, 351 | 2.9, 3.0 | 4.7, 2.7 | 297, 280 | 3.0, 3.5 | 79, 78 | 35, 39 |
+| Manufacturing | 352, 344 | 3.5, 3.0 | 3.5, 2.8 | 279, 264 | 3.5, 4.6 | 74, 74 | 36, 37 |
+| Healthcare | 351, 336 | 4.7, 5.5 | 3.5, 2.8 | 285, 278 | 3.2, 3.6 | 76, 76 | 34, 34 |
+
+On seeds 51 and 52 the host was contended, and only the new version ended within the script's timeout: p50 367 to 440 ms, p99 slowdown 2.8 to 2.9, 3.6 to 3.7 and 5.5 to 6.7, and an estimate error of 4 to 14%.
+
+**The median did not move, and the goals of 280 ms and 2.0 are missed.** The guess that most lookups pass the coordinator was wrong: plain chains already ran from gateway to gateway.
+A mean query is now 264 to 280 ms of propagation, 55 to 80 of transfer and congestion, 25 to 31 at sources and 27 to 32 on nodes. A list of keys has rows in the farthest partition,
+and each further table is in another region, so only fewer levels can lower the median. The tail is now months of rows, on congested links or slowed sources.
+
+Copies of small messages on a second route were not built. The exchange already sends them twice against loss, and the router already relays around a delayed link.
