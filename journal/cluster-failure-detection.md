@@ -38,10 +38,23 @@ hop. `LostCallDetector` instead asks callees which calls they still serve, and o
 Seven nodes in five regions, 15 sources and 20 queries a second, all on four cores of a busy machine.
 Each figure is the slowest lookup at a source in the region that is 180 ms from the coordinator.
 
+The build before ran once; each later figure is one run, on three successive builds.
+
 | Fault | Before | After |
 |---|---|---|
-| Gateway killed | 2.3 s | 0.5 s |
-| Gateway paused | 5.1 s | 1.0 s |
-| Gateway cut off | 5.0 s | 0.9 s |
-| Leader paused | 3.0 s | 1.1 s |
+| Gateway killed | 2.3 s | 0.5, 0.6, 0.6 s |
+| Gateway paused | 5.1 s | 1.0, 1.0 s |
+| Gateway cut off | 5.0 s | 0.9, 1.1 s |
+| Leader paused | 3.0 s | 1.1, 1.3 s; joins 1.6, 1.5 s; HTTP 1.8, 1.3 s |
+| Leader cut off | | 1.6 s |
+| Gateway stopped for 0.9 s of each second: lookups are late for | the whole fault | 2 s |
+| Leader likewise | the whole fault | 3 s |
 | Coordinator paused for 10 s: failed queries | 217 | 1, which was running |
+| Source crashed for 8 to 10 s | waits of up to 10.5 s | errors in 0.2 to 0.3 s, after the first 3.5 s |
+
+In the one leader failure that was traced, suspicion took 0.8 s; an election and the repeated save follow.
+Lookups in other regions still take up to 1.1 s when a gateway falls silent, because they confirm its
+partitions' constraints.
+
+With 5% loss and 2 Mbit/s on the coordinator's four long links and cores 93% busy, 8,779 queries in 75 s
+had no failure, suspicion, election or move. A real hour was not run.
