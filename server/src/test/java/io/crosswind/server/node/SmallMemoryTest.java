@@ -3,6 +3,7 @@ package io.crosswind.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.postgres.TestPostgres;
 import java.sql.Connection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,6 +29,39 @@ class SmallMemoryTest {
                       + PAIRS
                       + ") t"))
           .isEqualTo("t");
+    }
+  }
+
+  @Test
+  void refusesAJoinThatCannotFitUntilDiskSpaceIsFreed() throws Exception {
+    try (TestCluster cluster = TestCluster.startWithMemory(16)) {
+      for (String source : List.of("crm", "sales")) {
+        cluster
+            .getSource()
+            .executeScript(
+                source,
+                """
+                CREATE TABLE tokens AS SELECT md5(id::text) || md5('a' || id) || md5('b' || id) AS token FROM generate_series(1, 300000) id;
+                SELECT pg_stat_force_next_flush()\
+                """);
+        // Otherwise the inserts count as changes after ANALYZE, and a sample replaces the
+        // statistics.
+        cluster.getSource().executeScript(source, "ANALYZE tokens");
+      }
+      var freeByteCount = new AtomicLong(4 << 20);
+      cluster.restartNodeWithFreeSpace(0, freeByteCount::get);
+      cluster.waitUntilReady(0);
+      String sql = "SELECT count(*) FROM crm.tokens FULL JOIN sales.tokens USING (token)";
+
+      String plan = cluster.runQuery(0, "EXPLAIN " + sql);
+      assertThat(plan).contains("Federated plan");
+      assertThat(cluster.runQuery(0, sql))
+          .as(plan)
+          .startsWith("53100")
+          .contains("MB of spill space on node");
+
+      freeByteCount.set(2L << 30);
+      TestPostgres.waitUntil(() -> cluster.runQuery(0, sql).equals("300000"));
     }
   }
 
