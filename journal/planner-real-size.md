@@ -11,13 +11,13 @@ came after 61 of 78 s, and a join read 184 GB before it failed for lack of spill
 | Cause | Change | Before | After |
 |---|---|---|---|
 | Only other full scans counted as the work that a chunk repeats | Index reads count too, unless the divided scan's own rows drive them | Up to 1,405 chunks, each with a month of orders | One statement |
-| A chunk that took too long was made smaller, whatever the time was spent on | Chunks grow if half of the pages took over 80% of the time | 1,300 chunks of 0.7 s in `ScanCursorTest`'s model | Under 10 |
+| A chunk that took too long was made smaller, whatever the time was spent on | Chunks grow if half of the pages took over 80% of the time | 816 chunks of 0.7 s in `ScanCursorTest`'s model | Under 10 |
 | PostgreSQL adds up the selectivities of an OR of ranges | A stage at each gateway merges overlapping ranges | 189,809 pages at 30 real sources | 10,262 |
 | The range prediction took the partition column, whose correlation is 1, for the order of the rows | It prefers an indexed column with many values, looks through joins, and expects few misses in a sorted table | Predicted month join 5.2 s, export 62.7 | 2.8 and 35.2 |
 | Estimates added a range read's CPU time to its I/O | Sequential pages overlap the CPU, as a scan's do | A year's read: 41.3 s, measured 28 | 28.4 |
-| A hash join waits for one whole input | `StreamingJoin`, and no key summary in such a plan | Real export: first row at the end | After 1.9 of 6.5 s |
+| A hash join waits for one whole input | `StreamingJoin`, and no key summary in such a plan | Real export, one run: 14.6 s, its join starting at 14.3 | First row after 1.9 of 6.5 s, with the range prediction |
 | A dimension's rows were charged once, not for each chunk | Each chunk is charged; chunks too large to share a pass count as undivided | | |
-| Equal partitions on unequal nodes | Up to four partitions for a node, by its measured speed | One node with 8 cores, predicted 56 s | Five nodes, 41 s |
+| Equal partitions on unequal nodes | Up to four partitions for a node, by its measured speed | The join on the one node with 8 cores, predicted 56 s | On five nodes, 41 s |
 | A trial had to gain 5% of an objective that was mostly the sources' work | Stages that both plans have are left out of the 5% | A join stayed on one node | |
 | Local sources shared one simulated pipe, at the rate measured for one of them | Each has its own | Predicted text-key join 334 s | 135 |
 
@@ -54,3 +54,8 @@ an operator of that query whose state grows with its input.
 ## Wrong guesses
 - Scans seemed to stop sharing through `ScanGroup.detachSlowScans`. But 22 chunks of a 20 GB table are too large for a group, so that scan never joined one.
 - Overlapping CPU with index reads hid the CPU of a million keys from the plan choice, and an export took 29 s. That time still counts as work.
+
+## What remains
+- A month join over all 60 sources is a tie between the predicted range and the serial plan (scores 61.9 and 61.4), and the objective then prefers one node (10.7 s predicted) to partitions (5.8 s).
+  The prices that are summed over each transfer are the suspect; they were not examined.
+- One later export on the real sources kept the serial plan (12.7 s), for a reason that was not found. In another search the greedy choice was a full scan, and only a trial found the prediction.
