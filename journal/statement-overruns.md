@@ -41,6 +41,20 @@ A join of 1.5 million customers with 2.5 million of 16 million orders at one sou
 | Without races | Over 40 | 40, and over 40 |
 | With races | 3.3; the rival started at 2.1 and took 1.2 | 1.3 and 1.5 |
 
+A million shipments of 16 million, read by the overlapping key ranges of 16 sources, with the merging of ranges turned off. One run each, on a machine with a load of over 100:
+
+| Seconds | First query | Later ones |
+|---|---|---|
+| Without races | 12.7 | 7.3 |
+| With races | 12.8; the search without sequential scans started at 9.9 and took 2.4 | 4.7, in a race for another plan's statement; then 1.7 |
+
+The first query gains nothing: the statement took only three times its estimate, and the race starts at two. A race pays when the error is large.
+That run also lost a race against statements that the machine had starved, so a node whose threads wait for a core now starts none in a query's first 5 s.
+
+`statistics --sources 5 --scale 0.3 --layout SINGLE_NODE` has errors of widths, distinct values and the source's page costs now, and counts the queries within twice their time plus 1 s.
+
+
+
 ## Wrong guesses
 
 - A scan's surplus of rows was first taken to explain its time in proportion. Each chunk of a partial aggregate returns every group, so 300 chunks explained any time, and no race started.

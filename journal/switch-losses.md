@@ -10,6 +10,8 @@ In `differential --queries 60`, which forces switches, 20 of 302 switches were r
 
 `ExecutionProgress.restartsStatement` rejects any plan that cancels a statement and sends the same text to the same server, unless other keys halve its rows.
 A stage without inputs whose first report is still in transit now counts as running when the replanner asks which scans are about to end.
+That has a price. A scan of 55 ms whose rows need 1.5 s on a slow link is no longer replaced by a lookup of 30 keys, so that query takes 1.8 s instead of 0.7.
+Allowing an index lookup after a finished scan would recover it, but changes the documented limit.
 
 ## Slow links
 

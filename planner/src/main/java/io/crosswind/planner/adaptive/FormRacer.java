@@ -62,7 +62,6 @@ public final class FormRacer {
         || findOverrun(plan, progress, costModel).isEmpty()) {
       return;
     }
-    nextSearchSeconds = SEARCH_BACKOFF_FACTOR * elapsedSeconds;
     Plan running =
         planSpace
             .reestimatePlan(plan, costModel, progress)
@@ -71,6 +70,7 @@ public final class FormRacer {
     if (overrun == null) {
       return;
     }
+    nextSearchSeconds = SEARCH_BACKOFF_FACTOR * elapsedSeconds;
     double remainingSeconds = costModel.predictPlan(running, progress).seconds();
     // Without progress to extrapolate, a rival is due once the overrun has cost two thirds of it.
     double maxRivalSeconds =

@@ -39,6 +39,9 @@ final class PlanReviewer {
    */
   private static final double QUEUED_REVIEW_INTERVAL_SECONDS = 4;
 
+  /** While this node's threads wait for a core, that explains an overrun for this long. */
+  private static final double MAX_STARVATION_SECONDS = 5;
+
   private final PlannedQuery query;
   private final StageGraph graph;
   private final RunningPlan runningPlan;
@@ -180,7 +183,10 @@ final class PlanReviewer {
               .reviewPlan(plan, progress, costModel, getElapsedSeconds(), hedgeRace::tryStart)
               .filter(
                   found -> !runningPlan.hasFixedShape() || runningPlan.allowsMove(found.plan()));
-      if (planSwitch.isEmpty() && !hedgeRace.isRunning()) {
+      if (planSwitch.isEmpty()
+          && !hedgeRace.isRunning()
+          && (getElapsedSeconds() > MAX_STARVATION_SECONDS
+              || !services.telemetry().isCpuSaturated())) {
         formRacer.reviewStatements(
             plan,
             runningPlan.hasFixedShape(),
