@@ -224,6 +224,33 @@ class SharedQueryTest {
   }
 
   @Test
+  void everyMemberGetsTheRowsOfOneRetryAfterItsGatewayFails() throws Exception {
+    try (TestCluster nodes = TestCluster.startUnshared(3);
+        var client = new ApiClient(nodes, 0, "root", "");
+        PostgresConnection blocker = nodes.getSource().openConnection("sales")) {
+      nodes.waitForGateways();
+      blocker.executeScript("BEGIN; LOCK orders");
+      ApiClient.Response predecessor = client.postSql(SUM_SQL);
+      List<ApiClient.Response> members = List.of(client.postSql(SUM_SQL), client.postSql(SUM_SQL));
+      var _ = client.sendRequest("DELETE", getPath(predecessor), "");
+      waitUntil(() -> client.getPath(getPath(members.getLast())).body().contains("\"site\""));
+
+      nodes.disconnectNode(1);
+      waitUntil(() -> client.getPath("/v1/cluster").body().contains("dead"));
+      blocker.execute("COMMIT");
+
+      List<JsonNode> snapshots = new ArrayList<>();
+      for (ApiClient.Response member : members) {
+        String path = client.waitForQuery(member);
+        assertThat(client.getPath(path + "/results").body())
+            .contains("[[\"40000\",\"800020000\"]]");
+        snapshots.add(client.getPath(path).parseJson().path("snapshots"));
+      }
+      assertThat(snapshots.getFirst()).hasSize(2).isEqualTo(snapshots.getLast());
+    }
+  }
+
+  @Test
   void userWithoutAGrantCannotJoinAGroup() throws Exception {
     String sql = "SELECT count(*) FROM orders, salaries";
     List<ApiClient.Response> queries = List.of(root.postSql(sql), root.postSql(sql));
