@@ -16,14 +16,18 @@ final class ConnectionMetrics {
   private ConnectionMetrics() {}
 
   static void recordConnection(String serverName, PostgresConnection connection) {
+    CONNECTIONS.computeIfAbsent(serverName, ConnectionMetrics::registerGauge).add(connection);
+  }
+
+  /** A second registration would log a warning. */
+  private static Set<PostgresConnection> registerGauge(String serverName) {
     Set<PostgresConnection> connections =
-        CONNECTIONS.computeIfAbsent(
-            serverName, _ -> Collections.newSetFromMap(new MapMaker().weakKeys().makeMap()));
-    connections.add(connection);
+        Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
     Metrics.gauge(
         "crosswind.source.connections",
         Tags.of("server", serverName),
         connections,
         each -> (double) each.stream().filter(PostgresConnection::isOpen).count());
+    return connections;
   }
 }
