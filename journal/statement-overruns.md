@@ -53,7 +53,16 @@ That run also lost a race against statements that the machine had starved, so a 
 
 `statistics --sources 5 --scale 0.3 --layout SINGLE_NODE` has errors of widths, distinct values and the source's page costs now, and counts the queries within twice their time plus 1 s.
 
+| Error in all tables, one run each | Of 76 queries, within the limit | Source time abandoned |
+|---|---|---|
+| `UNDERSTATED` | 76 | 1.4% |
+| `WIDER` | 74 | 4.9% |
+| `FEWER_VALUES` | 74 | 11% |
+| `MORE_VALUES` | 76 | Not recorded |
+| `SCAN_FAVORED` | 75 | 0 |
+| `INDEX_FAVORED` | 76 | 0 |
 
+No query beyond the limit took ten times as long. At this scale no race started in the five runs whose counters were read, so they test the estimates and the ordinary switches.
 
 ## Wrong guesses
 

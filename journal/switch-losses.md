@@ -13,6 +13,20 @@ A stage without inputs whose first report is still in transit now counts as runn
 That has a price. A scan of 55 ms whose rows need 1.5 s on a slow link is no longer replaced by a lookup of 30 keys, so that query takes 1.8 s instead of 0.7.
 Allowing an index lookup after a finished scan would recover it, but changes the documented limit.
 
+## Cliffs
+
+`switches --at 15 --mode ADAPTIVE,STATIC` prints each case's gain over static plans now. `LINK_CLIFF` is 2% of the bandwidth, with 200 ms more delay and 2% loss. One run each, on a busy machine:
+
+| Seconds | Undisturbed | Adaptive | Static |
+|---|---|---|---|
+| 4 times slower, with a replica | 2.2 | 3.7 | 7.0 |
+| Link cliff, with a replica | 1.4 | 3.7 | Over 25 |
+| 12 times slower, no replica | 1.4 | 9.8 | 9.0 |
+| Link cliff, no replica | 0.65 | 3.1 | 9.2 |
+
+The first case misses a gain of 3. A move starts again on a new snapshot, so after an event at 15% even instant detection gains only 3.55 / 1.15 = 3.1.
+Without a replica, no plan avoids a slow server.
+
 ## Slow links
 
 Without informative samples, the filter of a link's rate returns to its baseline, and each step of the round trip moves 70% of it there. Plans then used a link that was still slow.
