@@ -65,16 +65,23 @@ the early or the final check arrives.
 
 ## Measurements
 
-Logistics at scale 0.5, 5 sources, 12,000 queries an hour, seeds 51 and 52: 320 queries, one run each. Sources, nodes and compilers shared four cores, so only the bytes are reliable.
+Logistics at scale 0.5, 5 sources, 12,000 queries an hour, seeds 51 and 52: 320 queries in each run. Sources, nodes and compilers shared four cores, so only the bytes are reliable.
 
-| Build | TCP | Keys up, MB | Rows down, MB | p90 and p99 slowdown |
-|---|---|---|---|---|
-| Before | BBR | 48.0 | 105.2 | 4.7, 10.7 |
-| Ranges, packing, repeated uploads | BBR | 6.1 | 45.9 | 4.8, 8.8 |
-| Before | CUBIC | 100.0 | 136.8 | 44, 240 (five refusals) |
-| Also page ranges, slots and the table check | CUBIC | 5.1 | 62.0 | 4.2, 13.8 |
+| Build | TCP | Keys up, MB | Rows down, MB | p50 ms | p90, p99 and largest slowdown | Whole tables, p50 s |
+|---|---|---|---|---|---|---|
+| Before | BBR | 48.0 | 105.2 | 517 | 4.7, 10.7, 27 | 2.5 |
+| Before, again | BBR | 35.7 | 109.4 | 504 | 4.5, 12.3, 26 | 2.0 |
+| Ranges, packing, repeated uploads | BBR | 6.1 | 45.9 | 569 | 4.8, 8.8, 14 | 2.7 |
+| All | BBR | 5.5 | 59.7 | 546 | 3.9, 8.7, 9.8 | 3.4 |
+| Before | CUBIC | 100.0 | 136.8 | 625 | 44, 240 (five refusals) | 5.2 |
+| All but bitmaps and the split of predicted ranges | CUBIC | 5.1 | 62.0 | 530 | 4.2, 13.8, 23 | 3.2 |
+| All | CUBIC | 5.0 | 62.6 | 510 | 4.0, 9.1, 17 | 2.8 |
 
-The changes of one row were not timed apart. With packing forced on for every statement, 3,442 generated executions had no wrong answer.
+The goals of 400 ms and 4.5 (BBR), and 420 ms and 7 (CUBIC), are missed. The median query is two or three dependent levels, each within a few milliseconds of its round trip, and no packing
+shortens that. The tail is now mostly the time of loaded one-core servers, in which every row part repeats its read, and packing takes three times the CPU of plain rows. With BBR, the eight
+whole-table queries became slower; whether that holds with dedicated cores is not known. The sources' CPU time, with their background load, was 154 to 156 s before and 145 s after.
+
+The rows "All" also contain unrelated changes. The changes of one row were not timed apart. With packing forced on for every statement, 3,442 generated executions had no wrong answer.
 
 One of them failed to plan. The fix of the predicted range had accepted every bound without a variable, which includes an element of the statement's own input, and copied it to a statement without inputs.
 
