@@ -381,18 +381,18 @@ final class PartitionMerger {
     StoredPartition sample = imported.values().iterator().next();
     if (missingTableErrors.containsKey(source)) {
       SourceState state = requireNonNull(states.get(source));
+      Optional<TableName> boundName = state.bindings().findTableName(partition);
       TableName name =
-          state
-              .bindings()
-              .findTableName(partition)
-              .orElse(new TableName(sample.stored().name().schema(), partition.table()));
+          boundName.orElse(new TableName(sample.stored().name().schema(), partition.table()));
+      // Without a binding, the table may be in any schema, so no proof can confirm its absence.
+      boolean canSkip = boundName.isPresent() || config.trustsValues();
       SourceTable shape = sample.createTable(columns, widening);
       return new LogicalTable.Partition(
           new SourceTable(
               source, name, columns, shape.primaryKey(), List.of(), false, 1, 1, Map.of()),
           config.derivesValues(partition)
               ? listLastValues(partition, state, name)
-              : partition.values());
+              : canSkip ? partition.values() : List.of());
     }
     StoredPartition found = imported.get(source);
     return new LogicalTable.Partition(

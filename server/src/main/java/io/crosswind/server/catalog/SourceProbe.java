@@ -92,7 +92,7 @@ public final class SourceProbe {
   private final Exchange exchange;
   private final SourceGateway gateway;
   private final Function<String, List<PartitionCheck>> checksBySource;
-  private final SharedReads<Request, Boolean> hashReads;
+  private final SharedReads<Request, Optional<QueryError>> hashReads;
   private final Map<Request, CompletableFuture<Response>> unsentRequests =
       new ConcurrentHashMap<>();
   private final Cache<Request, Boolean> recentRequests =
@@ -396,7 +396,7 @@ public final class SourceProbe {
     try {
       SourceIdentity.checkIdentity(
           config, request.source(), request.identity(), membership.getLocalNode());
-      boolean hasChanged = new CancellationToken().await(hashReads.requestRead(request));
+      Optional<QueryError> change = new CancellationToken().await(hashReads.requestRead(request));
       SourceIdentity.checkIdentity(
           gateway.getConfig(), request.source(), request.identity(), membership.getLocalNode());
       boolean isLagging =
@@ -406,15 +406,7 @@ public final class SourceProbe {
                       server.server().equals(request.server())
                           && server.replicaLagSeconds() * 1e3
                               > (double) config.limits().maxReplicaLagMs());
-      return new Response(
-          !isLagging,
-          !hasChanged
-              ? null
-              : QueryError.of(
-                      SqlState.SERIALIZATION_FAILURE,
-                      "source \"%s\": a partition was altered or dropped"
-                          .formatted(request.source()))
-                  .withKind(QueryError.Kind.SCHEMA_CHANGED));
+      return new Response(!isLagging, change.orElse(null));
     } catch (QueryException failure) {
       if (failure.getError().kind() == QueryError.Kind.SCHEMA_CHANGED) {
         return new Response(true, failure.getError());
@@ -453,9 +445,23 @@ public final class SourceProbe {
     }
   }
 
-  /** Returns whether the query must be planned again. Throws if the server is unreachable. */
-  private boolean detectChange(Request request) {
+  /** Returns why the query must fail or be planned again. Throws if the server is unreachable. */
+  private Optional<QueryError> detectChange(Request request) {
     List<Long> hashes = gateway.readDefinitionHashes(request.server(), request.tables());
+    int unreadableIndex = hashes.indexOf(PartitionProof.UNREADABLE_TABLE_HASH);
+    if (unreadableIndex < 0 && !requiresNewPlan(request, hashes)) {
+      return Optional.empty();
+    }
+    QueryError error =
+        unreadableIndex >= 0
+            ? PartitionProof.createMissingTableError(request.tables().get(unreadableIndex).name())
+            : QueryError.of(SqlState.SERIALIZATION_FAILURE, "a partition was altered or dropped")
+                .withKind(QueryError.Kind.SCHEMA_CHANGED);
+    return Optional.of(
+        error.withMessage("source \"%s\": %s".formatted(request.source(), error.message())));
+  }
+
+  private boolean requiresNewPlan(Request request, List<Long> hashes) {
     try {
       return IntStream.range(0, hashes.size())
           .anyMatch(index ->

@@ -110,7 +110,10 @@ public interface ServerSession extends AutoCloseable {
   /** Returns the server's wall clock. */
   long readClockMillis();
 
-  /** Returns each table's current definition hash, or 0 if it is missing. Needs no slot. */
+  /**
+   * Returns each table's current definition hash, or 0 if it is missing. See also {@link
+   * PartitionProof#UNREADABLE_TABLE_HASH}. Needs no slot.
+   */
   List<Long> readDefinitionHashes(List<TableVersion> tables);
 
   /** See {@link TableInspector#readDependencyHash}. */

@@ -259,7 +259,7 @@ final class PostgresSession implements ServerSession {
     executeOnControl(
         tables.stream()
             .map(table ->
-                TableState.createCommand(table, /* omitsPartitions= */ true)
+                TableState.createProofCommand(table)
                     .withResultListener(result -> {
                       TableState state = TableState.parseResult(result);
                       hashes.add(state == null ? 0 : state.definitionHash());

@@ -108,10 +108,14 @@ final class TableCheck {
         hasDependencyHash
             ? DefinitionHash.createDependencyCommand(
                 table.name(), proof.columnNames(), expectedHash)
-            : TableState.createCommand(table, /* omitsPartitions= */ true);
+            : TableState.createProofCommand(table);
     return command.withResultListener(result -> {
-      if ((result.batches().isEmpty() ? 0 : result.getFirstRow().getLong(0)) != expectedHash) {
-        error = createDefinitionError(table.name());
+      long hash = result.batches().isEmpty() ? 0 : result.getFirstRow().getLong(0);
+      if (hash != expectedHash) {
+        error =
+            hash == PartitionProof.UNREADABLE_TABLE_HASH
+                ? PartitionProof.createMissingTableError(table.name())
+                : createDefinitionError(table.name());
       }
     });
   }
@@ -204,10 +208,7 @@ final class TableCheck {
       accessByTable.remove(table.name());
       error =
           state == null && table.expectsMissingTable()
-              ? QueryError.of(
-                      SqlState.UNDEFINED_TABLE,
-                      "there is no table %s that the role may read".formatted(name))
-                  .withCause(QueryError.Cause.MISSING_PARTITION)
+              ? PartitionProof.createMissingTableError(table.name())
               : createDefinitionError(table.name());
       return;
     }

@@ -5,6 +5,7 @@ import io.crosswind.planner.schema.TableTraits;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
+import io.crosswind.server.source.PartitionProof;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,9 +62,18 @@ record TableState(long definitionHash, long storageHash, boolean isDirect, boole
       WHERE p.oid >= 16384 AND prokind <> 'p' AND prorettype <> 'trigger'::regtype AND nspname !~ '^pg_temp_')\
       """;
 
-  private static final String FROM_SQL =
-      " FROM pg_class c WHERE c.relname = $2 AND c.relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = $1)"
-          + " AND (has_schema_privilege(c.relnamespace, 'USAGE') AND has_table_privilege(c.oid, 'SELECT')) IS NOT FALSE";
+  private static final String FROM_NAMED_TABLE_SQL =
+      " FROM pg_class c WHERE c.relname = $2 AND c.relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = $1)";
+
+  private static final String IS_READABLE_SQL =
+      "(has_schema_privilege(c.relnamespace, 'USAGE') AND has_table_privilege(c.oid, 'SELECT')) IS NOT FALSE";
+
+  private static final String FROM_SQL = FROM_NAMED_TABLE_SQL + " AND " + IS_READABLE_SQL;
+
+  /** Has a row, with a definition hash other than 0, if the table exists. */
+  private static final String EXISTENCE_SQL =
+      "SELECT CASE WHEN %s THEN 1 ELSE %d END::bigint AS d, 0::bigint AS s, true AS i, true AS k %s"
+          .formatted(IS_READABLE_SQL, PartitionProof.UNREADABLE_TABLE_HASH, FROM_NAMED_TABLE_SQL);
 
   private static final String SQL =
       """
@@ -112,6 +122,13 @@ record TableState(long definitionHash, long storageHash, boolean isDirect, boole
                 name.name(),
                 Long.toString(table.definitionHash())))
         .withCaching();
+  }
+
+  /** Returns the command that reads the definition hash of a partition that a query may skip. */
+  static Command createProofCommand(TableVersion table) {
+    return table.expectsMissingTable()
+        ? Command.of(EXISTENCE_SQL, table.name().schema(), table.name().name()).withCaching()
+        : createCommand(table, /* omitsPartitions= */ true);
   }
 
   /** Returns whether {@code table} is partitioned, and a scan reads only its stored rows. */
