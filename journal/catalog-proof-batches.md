@@ -29,6 +29,8 @@ So an exact query pays one round trip to the farthest skipped source, overlapped
 - If the definition's hash differs, the gateway compares the hash of what the proof depends on. If that is equal, the query goes on, and the import runs in the background.
 - A source that the batch does not confirm takes the earlier path, which waits for a reconnection or the next gateway.
 - After 300 ms, every node pings the awaited sources. One that answers none within 550 ms is silent, and is pinged until it answers; meanwhile it keeps its last proof at once.
+  That fixed timeout alone was wrong: behind a proxy with a round trip of 650 ms, a healthy source stayed silent for 12 of 12 queries, and a dropped constraint was missed. So a late answer, to a
+  ping or to the gateway, ends the silence, and a source whose last ping took over 400 ms gets a timeout of 4 s.
   A timer that fires late proves only a pause of this node, and is ignored.
 
 Three nodes and all sources on three shared cores, one client, one run each:

@@ -11,6 +11,7 @@ import io.crosswind.server.exchange.Exchange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -19,8 +20,13 @@ import java.util.concurrent.ConcurrentHashMap;
  * answers any node is never silent, whatever has happened to its gateway.
  */
 final class SilentSources {
-  /** Covers a TCP handshake and one more round trip on the longest link. */
+  /** Covers a TCP handshake and one more round trip between continents. */
   private static final Duration PING_TIMEOUT = Duration.ofMillis(550);
+
+  /** Replaces {@link #PING_TIMEOUT} for the {@link #slowSources}. */
+  private static final Duration SLOW_PING_TIMEOUT = Duration.ofSeconds(4);
+
+  private static final Duration SLOW_PING_THRESHOLD = Duration.ofMillis(400);
 
   /** How long a source that answers pings has had no session before its logins are tested. */
   private static final Duration LOGIN_DELAY = Duration.ofMillis(1_500);
@@ -49,12 +55,29 @@ final class SilentSources {
     private volatile boolean isSilent;
     private volatile boolean lacksPingAnswer;
     private volatile long lastUseNanos = System.nanoTime();
+    private boolean hasAnswerDuringTest;
+
+    synchronized void startTest() {
+      hasAnswerDuringTest = false;
+    }
+
+    synchronized void endTest(Outcome outcome) {
+      isSilent = outcome == Outcome.SILENT && !hasAnswerDuringTest;
+    }
+
+    synchronized void recordAnswer() {
+      hasAnswerDuringTest = true;
+      isSilent = false;
+    }
   }
 
   private final Membership membership;
   private final Exchange exchange;
   private final CancellationToken shutdown;
   private final Map<String, Watch> watches = new ConcurrentHashMap<>();
+
+  /** The sources whose last answered ping took longer than {@link #SLOW_PING_THRESHOLD}. */
+  private final Set<String> slowSources = ConcurrentHashMap.newKeySet();
 
   /** When each source's gateway first reported that it has no session, since its last answer. */
   private final Cache<String, Long> disconnectionNanos =
@@ -111,24 +134,27 @@ final class SilentSources {
   void recordAnswer(String source) {
     disconnectionNanos.invalidate(source);
     Watch watch = watches.get(source);
-    if (watch != null && watch.isSilent) {
-      watches.remove(source, watch);
+    if (watch != null) {
+      watch.recordAnswer();
     }
   }
 
   private void watchSource(String source, Watch watch) {
     try {
+      Outcome previousOutcome = Outcome.ANSWERED;
       while (!shutdown.isCancelled()
-          && watch.equals(watches.get(source))
           && System.nanoTime() - watch.lastUseNanos < WATCH_RETENTION.toNanos()) {
         long startNanos = System.nanoTime();
+        watch.startTest();
         Outcome outcome = testSource(source, watch);
-        watch.isSilent = outcome == Outcome.SILENT;
+        watch.endTest(outcome);
         recentAnswers.asMap().compute(source, (_, _) -> outcome == Outcome.ANSWERED ? true : null);
-        if (outcome == Outcome.ANSWERED) {
+        // The first answer after an outage does not show whether the source is slow.
+        if (outcome == Outcome.ANSWERED && previousOutcome == Outcome.ANSWERED) {
           Uninterruptibles.sleepUninterruptibly(ANSWERED_PING_INTERVAL);
           return;
         }
+        previousOutcome = outcome;
         Uninterruptibles.sleepUninterruptibly(
             MIN_SILENT_PING_INTERVAL.minusNanos(System.nanoTime() - startNanos));
       }
@@ -139,7 +165,7 @@ final class SilentSources {
 
   /** A proxy without a backend answers pings, and neither accepts nor rejects a login. */
   private Outcome testSource(String source, Watch watch) {
-    Outcome ping = askNodes(new SourceProbe.PingRequest(source, false), PING_TIMEOUT);
+    Outcome ping = pingSource(source, watch);
     if (ping != Outcome.ANSWERED) {
       watch.lacksPingAnswer = true;
       return ping;
@@ -152,12 +178,35 @@ final class SilentSources {
     if (lateNanos == null || System.nanoTime() - lateNanos < LOGIN_DELAY.toNanos()) {
       return ping;
     }
-    return askNodes(new SourceProbe.PingRequest(source, true), LOGIN_TIMEOUT);
+    return awaitAnswer(
+        askNodes(new SourceProbe.PingRequest(source, true), LOGIN_TIMEOUT), LOGIN_TIMEOUT);
   }
 
-  /** Returns at the first answer. A rejected login is an answer, and a refused ping is none. */
-  private Outcome askNodes(SourceProbe.PingRequest request, Duration timeout) {
+  /** An answer that arrives after the timeout still ends the silence of {@code watch}. */
+  private Outcome pingSource(String source, Watch watch) {
     long startNanos = System.nanoTime();
+    Duration timeout = slowSources.contains(source) ? SLOW_PING_TIMEOUT : PING_TIMEOUT;
+    return awaitAnswer(
+        askNodes(new SourceProbe.PingRequest(source, false), SLOW_PING_TIMEOUT)
+            .thenApply(hasAnswer -> {
+              if (hasAnswer) {
+                long elapsedNanos = System.nanoTime() - startNanos;
+                if (elapsedNanos > SLOW_PING_THRESHOLD.toNanos()) {
+                  slowSources.add(source);
+                } else {
+                  slowSources.remove(source);
+                }
+                if (elapsedNanos > timeout.toNanos()) {
+                  watch.recordAnswer();
+                }
+              }
+              return hasAnswer;
+            }),
+        timeout);
+  }
+
+  /** Completes at the first answer. A rejected login is an answer, and a refused ping is none. */
+  private CompletableFuture<Boolean> askNodes(SourceProbe.PingRequest request, Duration timeout) {
     var hasAnswer = new CompletableFuture<Boolean>();
     CompletableFuture<?>[] calls =
         membership.listNodes().stream()
@@ -173,7 +222,12 @@ final class SilentSources {
                     }))
             .toArray(CompletableFuture<?>[]::new);
     var _ = CompletableFuture.allOf(calls).handle((_, _) -> hasAnswer.complete(false));
-    if (Timeouts.completeOnTimeout(hasAnswer, false, timeout).join()) {
+    return hasAnswer;
+  }
+
+  private static Outcome awaitAnswer(CompletableFuture<Boolean> hasAnswer, Duration timeout) {
+    long startNanos = System.nanoTime();
+    if (Timeouts.completeOnTimeout(hasAnswer.copy(), false, timeout).join()) {
       return Outcome.ANSWERED;
     }
     return System.nanoTime() - startNanos > timeout.plus(MAX_TIMER_DELAY).toNanos()

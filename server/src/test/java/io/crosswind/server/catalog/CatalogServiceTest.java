@@ -74,6 +74,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
 
@@ -681,6 +682,61 @@ class CatalogServiceTest {
             throw new QueryException(sqlState, "the login is rejected");
           }
           return invokeMethod(method, driver, arguments);
+        });
+  }
+
+  /** A {@code measuredMillis} of 0 is the gateway's stale estimate after a sudden slowdown. */
+  @ParameterizedTest
+  @CsvSource({"400, 400, 1000", "700, 0, 2500"})
+  void slowSourceKeepsNoProof(int roundTripMillis, int measuredMillis, int idleMillis)
+      throws Exception {
+    server.executeScript("a", "ALTER TABLE orders ADD CHECK (region = 'eu')");
+    ClusterConfig config = createConfig("b", TABLES);
+    CatalogService service =
+        startNode(
+            config,
+            "n0",
+            new FakeMembership(config, "n0", "n0", 1),
+            createSlowDriver(roundTripMillis, measuredMillis));
+    ProofChecker checker = service.getProofChecker();
+    waitUntil(
+        () -> checker.mapProofs(service.getCatalog(), Set.of(ORDERS), config).containsKey("a"));
+    Catalog catalog = service.getCatalog();
+    Supplier<List<SnapshotReport>> check =
+        () ->
+            checker
+                .startCheck(catalog, Set.of(ORDERS), config, Duration.ZERO)
+                .awaitResponses(_ -> false, new CancellationToken());
+
+    // The first check starts a ping, which is answered after its timeout.
+    var _ = check.get();
+    Thread.sleep(idleMillis);
+    server.executeScript("a", "ALTER TABLE orders DROP CONSTRAINT orders_region_check");
+    assertThatThrownBy(check::get).hasMessageContaining("was altered or dropped");
+  }
+
+  /** Returns a driver whose reads of hashes take {@code roundTripMillis}, and pings twice that. */
+  private static SourceDriver createSlowDriver(int roundTripMillis, int measuredMillis) {
+    var driver = new PostgresDriver(_ -> null);
+    return Reflection.newProxy(
+        SourceDriver.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("pingServer")) {
+            Thread.sleep(2L * roundTripMillis);
+          }
+          Object result = invokeMethod(method, driver, arguments);
+          return !(result instanceof ServerSession session)
+              ? result
+              : Reflection.newProxy(
+                  ServerSession.class,
+                  (_, sessionMethod, sessionArguments) -> {
+                    if (sessionMethod.getName().equals("readDefinitionHashes")) {
+                      Thread.sleep(roundTripMillis);
+                    }
+                    return sessionMethod.getName().equals("getRoundTripSeconds")
+                        ? measuredMillis / 1e3
+                        : invokeMethod(sessionMethod, session, sessionArguments);
+                  });
         });
   }
 
