@@ -104,6 +104,34 @@ class PartitionedPlanTest {
         "Window");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "o.id BETWEEN t.low AND t.high",
+        "o.id > t.low AND o.id < t.high",
+        "o.id >= t.low AND o.id < t.high",
+        "o.id <= t.high",
+        "o.id BETWEEN t.low - 0.5 AND t.high + 0.5",
+        "o.amount BETWEEN t.low / 4.0 AND t.high / 4.0",
+        "o.id >= t.low::int AND o.id <= t.high"
+      })
+  void keepsTheRowsOfTouchingEmptyAndNullKeyRanges(String condition) throws SQLException {
+    String ranges =
+        """
+        (SELECT id::bigint low, id + 5::bigint high FROM customers WHERE id = 5
+        UNION ALL SELECT id, id + 5::bigint FROM orders WHERE id = 10
+        UNION ALL SELECT nullif(id, 3), id * 20::bigint FROM customers WHERE id = 3
+        UNION ALL SELECT id, nullif(id, 2) FROM orders WHERE id = 2
+        UNION ALL SELECT id, id - 9::bigint FROM orders WHERE id = 30
+        UNION ALL SELECT id, id FROM customers WHERE id < 0
+        UNION ALL SELECT id * 6::bigint, id * 7::bigint FROM customers WHERE id = 7) t\
+        """;
+    checkRandomPlans(
+        "SELECT coalesce(t.low, 0), o.id FROM %s JOIN orders o ON %s ORDER BY 1, 2"
+            .formatted(ranges, condition),
+        "\\)\\[2]");
+  }
+
   private static void checkRandomPlans(String sql, String planPattern) throws SQLException {
     checkRandomPlans(sql, planPattern, "", MATCHING_PLAN_COUNT);
   }

@@ -16,6 +16,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -61,6 +63,53 @@ class FormRaceTest {
                     .singleElement()
                     .asString()
                     .endsWith("/* form=indexed */"));
+      }
+    }
+  }
+
+  /** The scan sends 600 kB to the node's join before it stalls. */
+  @Test
+  void winningRivalReplacesTheRowsThatAJoinHasReceived() throws Exception {
+    try (Fleet fleet =
+        Fleet.start(
+            FleetSpec.builder(
+                    List.of(new SourceSpec("shop", "us-east"), new SourceSpec("crm", "us-east")))
+                .setLogDirectory(Path.of("target", "form-race-join"))
+                .build())) {
+      fleet
+          .getServer("shop")
+          .executeSql(
+              """
+              CREATE TABLE items AS SELECT id, md5(id::text) AS token, repeat('x', CASE WHEN id <= 600 THEN 1000 END) AS note FROM generate_series(1, 400000) id;
+              ALTER TABLE items ADD PRIMARY KEY (id);
+              ANALYZE items;
+              UPDATE items SET token = repeat('a', 2001) || 'b' WHERE id = 150000;
+              ALTER TABLESPACE pg_default SET (random_page_cost = 1000000)\
+              """);
+      fleet
+          .getServer("crm")
+          .executeSql(
+              "CREATE TABLE owners AS SELECT generate_series(1, 700) AS id; ANALYZE owners");
+      fleet.startCluster(new ClusterSpec(Layout.SINGLE_NODE, List.of()));
+      try (var client = new HttpQueryClient(fleet.getNodes().getFirst().getHttpUri(), TIMEOUT)) {
+        String queryId =
+            client.submitQuery(
+                """
+                SELECT count(*), count(DISTINCT i.note || o.id), sum(i.id) FROM crm.owners o FULL JOIN
+                (SELECT * FROM shop.items WHERE token !~ '^(a*)(a*)(a*)(a*)\\1\\2\\3\\4b$' AND id IN (%s)) i USING (id)\
+                """
+                    .formatted(
+                        IntStream.rangeClosed(1, 600)
+                            .mapToObj(Integer::toString)
+                            .collect(Collectors.joining(", "))));
+        assertThat(client.collectOutcome(queryId, TIMEOUT))
+            .isInstanceOfSatisfying(
+                QueryOutcome.Succeeded.class,
+                outcome ->
+                    assertThat(outcome.answer().rows())
+                        .containsExactly(List.of("700", "600", "180300")));
+        assertThat(client.readReport(queryId).path("switches").findValuesAsText("reason"))
+            .anyMatch(reason -> reason.endsWith("which won"));
       }
     }
   }
