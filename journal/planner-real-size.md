@@ -40,8 +40,10 @@ that of any streamed result: after the first megabyte has left, a lost node or s
 Each node publishes what one user can hold. Plans pay for each expected byte beyond 70% of that. A linear penalty was wrong: when all nodes overflow,
 the least total excess comes from sending everything to one node. It now grows with the square.
 
-Refusing by the estimate was rejected, because a column of repeated text compresses a hundred times and a filter may keep nothing. `SpaceCheck` uses
-lower bounds: rows only for plain scans that keep most of a table, and bytes from compressing the histogram's values. Other queries run, and fail late as before.
+Refusing by the estimate was rejected, because a column of repeated text compresses a hundred times and a filter may keep nothing. `SpaceCheck` (last tested in ae3aa9ae) tried
+lower bounds: rows only for plain scans that keep most of a table, and bytes from compressing the histogram's values. It is removed, because those are no bounds.
+File paths whose adjacent rows share a directory look random in a histogram. It refused a join of a million such paths as needing "at least 26 MB",
+and that join runs within a limit of 17 MB. No column statistic shows such runs, so an early refusal needs the measured size of the first chunks. Queries fail late, as before.
 
 Backpressure on a scan was not built. A spool keeps its rows until the query ends, so that a retry or a switch can read them again; pausing the writer
 would free nothing. Both backpressure and passes over the sources need stages that give up their rows once they are consumed.

@@ -11,8 +11,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.ToDoubleBiFunction;
-import java.util.function.ToDoubleFunction;
 
 /**
  * The rows that a plan holds at each node until its query ends: the output of the node's stages,
@@ -49,36 +47,22 @@ public final class SpoolDemand {
   }
 
   /** Returns the expected size of the rows as text, by node. */
-  public static Map<String, Double> estimateTextBytes(Plan plan) {
-    return sumBytesByNode(
-        plan,
-        stage -> stage.work().expected().byteCount(),
-        (stage, projection) -> projection.estimateByteFraction(stage.columnCount()));
-  }
-
-  /**
-   * @param outputBytes the size of a stage's output
-   * @param sentFraction the fraction of that output in a projection
-   */
-  public static Map<String, Double> sumBytesByNode(
-      Plan plan,
-      ToDoubleFunction<Stage> outputBytes,
-      ToDoubleBiFunction<Stage, Projection> sentFraction) {
+  private static Map<String, Double> estimateTextBytes(Plan plan) {
     Map<Long, Stage> stages = new HashMap<>();
     Map<String, Double> byteCounts = new TreeMap<>();
     Set<Transfer> transfers = new HashSet<>();
     for (Stage stage : plan.stages()) {
       String node = stage.site().node();
       stages.put(stage.id(), stage);
-      double byteCount = outputBytes.applyAsDouble(stage);
+      double byteCount = stage.work().expected().byteCount();
       for (Input input : stage.inputs()) {
         for (long producerId : input.producerIds()) {
           Stage producer = requireNonNull(stages.get(producerId));
           if (!producer.site().node().equals(node)
               && transfers.add(new Transfer(producerId, input.projection(), node))) {
             byteCount +=
-                outputBytes.applyAsDouble(producer)
-                    * sentFraction.applyAsDouble(producer, input.projection());
+                producer.work().expected().byteCount()
+                    * input.projection().estimateByteFraction(producer.columnCount());
           }
         }
       }

@@ -1,18 +1,13 @@
 package io.crosswind.planner.dataflow;
 
-import io.crosswind.planner.algebra.Relation;
-import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Quantity;
 import io.crosswind.planner.cost.QueryCorrections;
-import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Stage;
-import io.crosswind.planner.schema.Catalog;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** A plan with the fragments that its estimates come from. */
 public final class EmittedPlan {
@@ -20,7 +15,7 @@ public final class EmittedPlan {
   private final List<Part> parts;
   private final StageWork stageWork;
 
-  record Part(Fragment fragment, List<Variable> layout, List<Stage> stages) {}
+  record Part(Fragment fragment, List<Stage> stages) {}
 
   EmittedPlan(Plan plan, List<Part> parts, StageWork stageWork) {
     this.plan = plan;
@@ -42,11 +37,6 @@ public final class EmittedPlan {
       }
     }
     return shapes;
-  }
-
-  /** See {@link SpaceCheck}. {@code root} is the query. */
-  public Optional<QueryError> findSpaceError(Relation root, Catalog catalog, CostModel costModel) {
-    return SpaceCheck.findError(root, plan, parts, catalog, costModel);
   }
 
   /** Returns how many earlier queries have timed the least known statement of the plan. */

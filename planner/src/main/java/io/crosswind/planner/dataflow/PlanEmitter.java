@@ -153,8 +153,7 @@ public final class PlanEmitter {
       emitted.add(stage);
     }
     parts.add(
-        new EmittedPlan.Part(
-            fragment, layout, List.copyOf(emitted.subList(firstIndex, emitted.size()))));
+        new EmittedPlan.Part(fragment, List.copyOf(emitted.subList(firstIndex, emitted.size()))));
   }
 
   private Work estimateWork(

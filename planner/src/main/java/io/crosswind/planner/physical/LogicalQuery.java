@@ -15,12 +15,9 @@ import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.cardinality.RelationEstimator;
-import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.dataflow.Capabilities;
-import io.crosswind.planner.dataflow.EmittedPlan;
 import io.crosswind.planner.dialect.Dialect;
 import io.crosswind.planner.dialect.PostgresDialect;
-import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.locality.LocalityRewriter;
 import io.crosswind.planner.locality.Locator;
 import io.crosswind.planner.plan.JavaSupport;
@@ -37,7 +34,6 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -145,13 +141,6 @@ public final class LogicalQuery implements Capabilities {
       values.put(tag, value);
     }
     return (T) value;
-  }
-
-  /**
-   * Returns the refusal of this query if {@code plan} is certain to exceed a node's spill space.
-   */
-  public Optional<QueryError> findSpaceError(EmittedPlan plan, CostModel costModel) {
-    return plan.findSpaceError(root, request.catalog(), costModel);
   }
 
   /** Returns a key that identifies one use of a subtree in all plans. */

@@ -8,7 +8,6 @@ import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.cost.WorkModel;
-import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Stage;
@@ -23,7 +22,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
@@ -95,11 +93,6 @@ public final class CopySelector implements PlanSpace {
   @Override
   public synchronized void recordRace(Stage loser, double overrunFactor, Plan winner) {
     requireNonNull(planSpace).recordRace(loser, overrunFactor, winner);
-  }
-
-  @Override
-  public synchronized Optional<QueryError> findSpaceError() {
-    return planSpace == null ? Optional.empty() : planSpace.findSpaceError();
   }
 
   @Override

@@ -12,7 +12,6 @@ import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.dataflow.EmittedPlan;
 import io.crosswind.planner.dataflow.Observations;
 import io.crosswind.planner.dataflow.Timeline;
-import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.physical.Chooser;
 import io.crosswind.planner.physical.LogicalQuery;
 import io.crosswind.planner.physical.PlanBuilder;
@@ -30,7 +29,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -80,7 +78,6 @@ public final class PlanSearch implements PlanSpace {
   private @Nullable ExecutionProgress reviewedProgress;
 
   private int sampleCount;
-  private Optional<QueryError> spaceError = Optional.empty();
 
   private record Candidate(
       Plan plan, EmittedPlan emitted, Decisions decisions, Map<String, Site.Server> servers) {}
@@ -120,7 +117,6 @@ public final class PlanSearch implements PlanSpace {
     Candidate best = requireNonNull(search.best);
     runningOptions = best.decisions().getTakenOptions();
     sampleCount = best.emitted().countSamples();
-    spaceError = query.findSpaceError(best.emitted(), costModel);
     optionsByPlan.put(listLogicalKeys(best.plan()), runningOptions);
     return best.plan();
   }
@@ -192,11 +188,6 @@ public final class PlanSearch implements PlanSpace {
   @Override
   public synchronized void recordRace(Stage loser, double overrunFactor, Plan winner) {
     forms.recordRace(loser, overrunFactor, winner);
-  }
-
-  @Override
-  public synchronized Optional<QueryError> findSpaceError() {
-    return spaceError;
   }
 
   @Override

@@ -2,12 +2,10 @@ package io.crosswind.planner.search;
 
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.WorkModel;
-import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Stage;
 import java.util.List;
-import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /** The valid plans of one query. It is built once and searched again at each replanning. */
@@ -57,12 +55,4 @@ public interface PlanSpace {
    * Makes later plans assume less than the {@link Operation.Guard} with this ID, which has failed.
    */
   default void recordGuardFailure(long guardId) {}
-
-  /**
-   * Returns the refusal of the query if the last chosen plan is certain to exceed a node's spill
-   * space.
-   */
-  default Optional<QueryError> findSpaceError() {
-    return Optional.empty();
-  }
 }

@@ -2,7 +2,6 @@ package io.crosswind.planner.search;
 
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.WorkModel;
-import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
@@ -10,7 +9,6 @@ import io.crosswind.planner.plan.Stage;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -70,11 +68,6 @@ public record RestrictedPlanSpace(PlanSpace delegate, Predicate<String> isNodeEx
   public List<WorkModel.Sample> measureWork(
       Plan plan, CostModel costModel, ExecutionProgress progress, RandomGenerator random) {
     return delegate.measureWork(plan, costModel, progress, random);
-  }
-
-  @Override
-  public Optional<QueryError> findSpaceError() {
-    return delegate.findSpaceError();
   }
 
   @Override

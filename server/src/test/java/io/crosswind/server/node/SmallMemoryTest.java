@@ -33,7 +33,7 @@ class SmallMemoryTest {
   }
 
   @Test
-  void refusesAJoinThatCannotFitUntilDiskSpaceIsFreed() throws Exception {
+  void failsAJoinThatCannotFitUntilDiskSpaceIsFreed() throws Exception {
     try (TestCluster cluster = TestCluster.startWithMemory(16)) {
       for (String source : List.of("crm", "sales")) {
         cluster
@@ -55,13 +55,38 @@ class SmallMemoryTest {
 
       String plan = cluster.runQuery(0, "EXPLAIN " + sql);
       assertThat(plan).contains("Federated plan");
-      assertThat(cluster.runQuery(0, sql))
-          .as(plan)
-          .startsWith("53100")
-          .contains("MB of spill space on node");
+      assertThat(cluster.runQuery(0, sql)).as(plan).startsWith("53100");
 
       freeByteCount.set(2L << 30);
       TestPostgres.waitUntil(() -> cluster.runQuery(0, sql).equals("300000"));
+    }
+  }
+
+  /** Adjacent rows share a prefix, so batches compress far better than a histogram's values do. */
+  @Test
+  void runsAJoinThatFitsOnlyAfterCompression() throws Exception {
+    try (TestCluster cluster = TestCluster.startWithMemory(16)) {
+      TestPostgres source = cluster.getSource();
+      source.executeScript(
+          "crm",
+          "CREATE TABLE bookmarks AS SELECT md5(id::text) AS path FROM generate_series(1, 10) id; SELECT pg_stat_force_next_flush()");
+      source.executeScript(
+          "sales",
+          """
+          CREATE TABLE files AS SELECT md5((id / 100)::text) || '/' || md5('a' || id / 100) || '/' || id % 100 AS path
+          FROM generate_series(1, 1000000) id;
+          SELECT pg_stat_force_next_flush()\
+          """);
+      // Otherwise the inserts count as changes after ANALYZE, and a sample replaces the statistics.
+      source.executeScript("crm", "ANALYZE bookmarks");
+      source.executeScript("sales", "ANALYZE files");
+      cluster.restartNodeWithFreeSpace(0, () -> 50 << 20);
+      cluster.waitUntilReady(0);
+
+      assertThat(
+              cluster.runQuery(
+                  0, "SELECT count(path) FROM crm.bookmarks FULL JOIN sales.files USING (path)"))
+          .isEqualTo("1000010");
     }
   }
 

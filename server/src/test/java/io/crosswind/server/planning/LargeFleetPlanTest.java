@@ -14,13 +14,11 @@ import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.SpoolDemand;
 import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.dialect.PostgresDialect;
-import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.schema.SessionSettings;
-import io.crosswind.planner.search.PlanSpace;
 import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.local.process.LocalOptions;
@@ -29,7 +27,6 @@ import io.crosswind.server.postgres.TestPostgres;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
@@ -206,29 +203,6 @@ class LargeFleetPlanTest {
   }
 
   @Test
-  void refusesAJoinThatCannotFitWithTheSizeThatItNeeds() {
-    String sql = WHOLE_JOIN.formatted("s.tracking_code = o.tracking_code");
-    assertThat(findSpaceError(LargeFleet.OF_20_GB, 6, sql).orElseThrow().message())
-        .matches(
-            "the query needs about \\d{5} MB of spill space on node .* limit there is 6144 MB.*");
-    assertThat(findSpaceError(LargeFleet.OF_20_GB, 20, sql)).isEmpty();
-    assertThat(findSpaceError(LargeFleet.OF_200_GB, 20, sql)).isPresent();
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT count(*) FROM orders o JOIN shipments s USING (tracking_code) WHERE o.note NOT LIKE '%care%'",
-        "SELECT count(*) FROM orders o JOIN shipments s USING (tracking_code) WHERE o.amount > 400000 AND o.channel < 2",
-        "SELECT count(*) FROM (SELECT FROM orders o JOIN shipments s USING (tracking_code) LIMIT 5) t",
-        "SELECT max(o.note || s.note) FROM orders o JOIN shipments s ON s.order_id = o.id",
-        "SELECT tracking_code FROM orders"
-      })
-  void acceptsAQueryThatMayFilterCompressOrStopEarly(String sql) {
-    assertThat(findSpaceError(LargeFleet.OF_200_GB, 7, sql)).isEmpty();
-  }
-
-  @Test
   void plansTenTimesTheDataWithNoMoreStages() {
     for (String sql :
         List.of(
@@ -239,21 +213,6 @@ class LargeFleetPlanTest {
               createPlan(sql).stages().size()
                   + 2 * LargeFleet.REGION_COUNT * LargeFleet.REGION_COUNT);
     }
-  }
-
-  private static Optional<QueryError> findSpaceError(
-      LargeFleet fleet, long spoolGibibytes, String sql) {
-    ClusterState.Builder cluster = LargeFleet.createCluster();
-    for (int index = 0; index < LargeFleet.REGION_COUNT; index++) {
-      cluster.addNode("n" + index, "n" + index, LoadState.of(4, 4, 1), spoolGibibytes << 30);
-    }
-    PlanSpace plans =
-        PlanFixtures.createPlanSpace(
-            database, fleet.createCatalog(), SessionSettings.createDefault("UTC"), sql, Set.of());
-    var _ =
-        plans.choosePlan(
-            createCostModel(cluster), ExecutionProgress.NOT_STARTED, new SplittableRandom(1));
-    return plans.findSpaceError();
   }
 
   @Test

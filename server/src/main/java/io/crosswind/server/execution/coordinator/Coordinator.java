@@ -463,11 +463,6 @@ public final class Coordinator implements QueryService, AutoCloseable {
   }
 
   private void checkEstimate(PlannedQuery query, boolean isStored) {
-    QueryError spaceError = query.planSpace().findSpaceError().orElse(null);
-    if (spaceError != null) {
-      QueryMetrics.recordRefusal(spaceError);
-      throw new QueryException(spaceError);
-    }
     long maxMillis = services.config().get().limits().maxEstimateMs();
     long estimatedMillis =
         maxMillis == 0 ? 0 : toMillis(estimateQuery(query, isStored, 0, 0).seconds());
