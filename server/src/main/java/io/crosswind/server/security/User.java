@@ -98,7 +98,13 @@ public record User(
     if (!isAdmin && !other.isAdmin) {
       commonGrants.addAll(Grant.intersectGrants(grants, other.grants));
     }
-    return new User(name, isAdmin && other.isAdmin, List.copyOf(commonGrants), groups, accountId);
+    // Groups select row filters and masks, from which an administrator is exempt.
+    List<String> commonGroups =
+        isAdmin && !other.isAdmin
+            ? other.groups
+            : groups.stream().filter(each -> other.isAdmin || other.groups.contains(each)).toList();
+    return new User(
+        name, isAdmin && other.isAdmin, List.copyOf(commonGrants), commonGroups, accountId);
   }
 
   private boolean isBarrier(NamedRelation relation) {

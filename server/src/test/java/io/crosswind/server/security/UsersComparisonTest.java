@@ -66,6 +66,35 @@ class UsersComparisonTest {
         .containsExactly(grants.getFirst());
   }
 
+  /** Groups select row filters and masks, also where they have the same grants. */
+  @Test
+  void removalFromAGroupReachesANodeThatCannotLoadIt() throws IOException {
+    writeGroups(List.of("auditors", "sales"));
+    Files.writeString(outdatedFile, Files.readString(currentFile));
+    var users = new UserDirectory(currentFile, Set::of);
+
+    writeGroups(List.of("sales", "support"));
+    assertThat(compareFiles(outdatedFile, currentFile).getUser("ana").groups())
+        .containsExactly("sales");
+    Files.writeString(currentFile, Files.readString(currentFile).replace("version:", "versio:"));
+    assertThat(users.getUser("ana").groups()).containsExactly("sales");
+  }
+
+  private void writeGroups(List<String> groups) throws IOException {
+    UsersFile.updateAccounts(
+        currentFile,
+        accounts -> {
+          groups.forEach(group -> accounts.groups().put(group, List.of(Grant.parse("orders"))));
+          accounts
+              .users()
+              .put(
+                  "ana",
+                  new Account(
+                      new User("ana", false, List.of(), groups, ""),
+                      accounts.users().get("analyst").verifier()));
+        });
+  }
+
   private void writeUser(String name, String grant) throws IOException {
     var account =
         new Account(
