@@ -1,12 +1,14 @@
 package io.crosswind.server.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -182,6 +184,17 @@ class SourceGroupTest {
       server.executeScript(member, "CREATE TABLE added AS SELECT 1 AS id");
       waitForResult(
           "SELECT sum(id) FROM added", member.equals("b3") ? "3" : "(?s)42P01 .*source \"b3\".*");
+    }
+  }
+
+  @Test
+  void savedViewReadsATableOfAllTables() throws SQLException {
+    try (var connection = node.connect("");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE VIEW note_count AS SELECT count(*) FROM notes");
+      assertThat(node.query("TABLE note_count")).isEqualTo("3");
+      assertThatThrownBy(() -> statement.execute("CREATE VIEW notes AS SELECT 1"))
+          .hasMessageContaining("already exists");
     }
   }
 

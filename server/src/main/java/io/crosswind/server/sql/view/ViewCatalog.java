@@ -69,7 +69,7 @@ public final class ViewCatalog {
   private final ViewStore store;
   private final AccessControl accessControl;
   private final ViewMigration migration;
-  private @Nullable Catalog catalog;
+  private volatile @Nullable Catalog catalog;
   private volatile long installedVersion;
   private volatile Barriers barriers = new Barriers(Set.of(), Map.of());
 
@@ -269,9 +269,12 @@ public final class ViewCatalog {
 
   /**
    * Returns whether the configuration has a table or view of this name, which hides a saved view.
+   * Only the catalog has the names of the tables of {@code all_tables}.
    */
   public boolean isConfigured(String name) {
-    return config.get().tables().stream().anyMatch(table -> table.name().equals(name))
+    Catalog current = catalog;
+    return (current != null && current.tables().containsKey(new TableName(SCHEMA, name)))
+        || config.get().tables().stream().anyMatch(table -> table.name().equals(name))
         || config.get().views().stream().anyMatch(view -> view.name().equals(name));
   }
 
