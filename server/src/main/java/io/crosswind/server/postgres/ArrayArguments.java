@@ -34,6 +34,10 @@ public final class ArrayArguments {
     arguments.add(new Packed(array));
   }
 
+  public boolean hasPackedArray() {
+    return arguments.stream().anyMatch(Packed.class::isInstance);
+  }
+
   /** Returns the commands that must precede the statement in its transaction. */
   public List<Command> createDecoders() {
     List<Command> commands = new ArrayList<>();
@@ -51,7 +55,7 @@ public final class ArrayArguments {
    * @param comment starts the text that the server shows for an {@code EXECUTE}
    */
   public Command bindValues(Command select, String comment) {
-    if (arguments.stream().allMatch(Text.class::isInstance)) {
+    if (!hasPackedArray()) {
       arguments.forEach(argument -> select.withParameter(((Text) argument).value()));
       return select;
     }

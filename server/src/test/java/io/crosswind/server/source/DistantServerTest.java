@@ -43,6 +43,9 @@ class DistantServerTest {
         "postgres",
         "CREATE TABLE t AS SELECT generate_series(1, %d) AS a; CREATE TABLE parent AS TABLE t"
             .formatted(ROW_COUNT));
+    server.executeScript(
+        "postgres",
+        "ALTER DATABASE postgres SET work_mem = '1MB'; ALTER DATABASE postgres SET temp_file_limit = '256kB'");
     proxy = new TestProxy(server.getPort(), Duration.ofMillis(25));
     gateway = new TestGateway(TestGateway.createConfig(directory, proxy.getPort(), 12), 1);
     try (SnapshotLease lease = gateway.openSnapshot()) {
@@ -132,6 +135,34 @@ class DistantServerTest {
           .hasMessageContaining("parent");
       assertThat(rowCount).hasValue(0);
     }
+  }
+
+  /** Packed rows and {@code EXECUTE} each hold the result, which exceeds {@code work_mem}. */
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, false"})
+  void streamsAResultThatExceedsTempFileLimit(boolean hasKeys, boolean isAlone) {
+    String target = "repeat(md5(a::text), 12)";
+    SourceStatement statement =
+        hasKeys
+            ? createKeyLookup(target)
+            : createStatement(
+                "SELECT %s FROM public.t WHERE a %% 3 = 0".formatted(target),
+                gateway.readVersion("t"),
+                List.of(),
+                0.1,
+                50_000);
+
+    try (SnapshotLease lease = gateway.gateway.openSnapshot("s", isAlone)) {
+      assertThat(executeStatement(lease, statement, new CancellationToken()))
+          .hasSize(ROW_COUNT / 3)
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void failsIfTheUnpackedStatementExceedsTempFileLimit() {
+    assertThatThrownBy(() -> executeAlone(createKeyLookup("DISTINCT repeat(md5(a::text), 50)")))
+        .hasMessageContaining("temp_file_limit");
   }
 
   private static SourceStatement createKeyLookup(String target) {

@@ -19,10 +19,12 @@ final class StatementArguments {
    * The expansion of an array needs the fixed {@code search_path}, which a view does not get. A
    * pooler may rename a prepared statement, so that {@code EXECUTE} would not find it.
    */
-  static ArrayArguments encodeArguments(SourceStatement statement, PostgresSession session) {
+  static ArrayArguments encodeArguments(
+      SourceStatement statement, PostgresSession session, boolean allowsPacking) {
     double roundTripSeconds = session.getRoundTripSeconds();
     boolean canPack =
-        !session.isPooled()
+        allowsPacking
+            && !session.isPooled()
             && ResultFormat.canHoldResult(statement.expectedByteCount())
             && statement.tables().stream().noneMatch(table -> table.traits().isView());
     var arguments = new ArrayArguments();

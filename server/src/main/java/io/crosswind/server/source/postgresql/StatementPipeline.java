@@ -62,6 +62,7 @@ final class StatementPipeline implements AutoCloseable {
   private final PostgresSession session;
   private final SourceStatement statement;
   private final ArrayArguments arguments;
+  private final boolean allowsPacking;
   private final @Nullable Export export;
   private final CancellationToken cancellation;
   private final Consumer<SnapshotReport> reportListener;
@@ -74,6 +75,7 @@ final class StatementPipeline implements AutoCloseable {
 
   private @Nullable CompletableFuture<CommandResult> earlyResult;
   private boolean isPacked;
+  private boolean hasReceivedRows;
   private boolean hasOutputFailed;
   private boolean hasSnapshot;
   private double serverSeconds;
@@ -85,6 +87,7 @@ final class StatementPipeline implements AutoCloseable {
       PostgresSession session,
       SourceStatement statement,
       ArrayArguments arguments,
+      boolean allowsPacking,
       @Nullable Export export,
       CancellationToken cancellation,
       Consumer<SnapshotReport> reportListener,
@@ -96,6 +99,7 @@ final class StatementPipeline implements AutoCloseable {
             !statement.isChunk() && statement.expectedByteCount() <= MAX_SMALL_RESULT_BYTE_COUNT);
     this.statement = statement;
     this.arguments = arguments;
+    this.allowsPacking = allowsPacking;
     this.export = export;
     this.cancellation = cancellation;
     this.reportListener = reportListener;
@@ -182,6 +186,18 @@ final class StatementPipeline implements AutoCloseable {
   /** Returns whether the transaction is known to have had the right snapshot. */
   boolean hasSnapshot() {
     return hasSnapshot;
+  }
+
+  /**
+   * Returns whether {@code failure} may be due to packing, for which the server holds the result in
+   * temporary files, and a second run would repeat no row.
+   */
+  boolean canRetryUnpacked(QueryException failure) {
+    String sqlState = failure.getError().sqlState();
+    return (isPacked || arguments.hasPackedArray())
+        && !hasReceivedRows
+        && (sqlState.equals(SqlState.CONFIGURATION_LIMIT_EXCEEDED)
+            || sqlState.equals(SqlState.DISK_FULL));
   }
 
   private void executeCommands(WorkerLease worker, List<Command> commands) {
@@ -282,7 +298,8 @@ final class StatementPipeline implements AutoCloseable {
   private Command createSelect(Consumer<Batch> batchConsumer) {
     String comment = statement.formatComment();
     boolean shouldPack =
-        ResultFormat.isPacked(
+        allowsPacking
+            && ResultFormat.isPacked(
                 statement.expectedByteCount(), statement.isChunk(), session.getRoundTripSeconds())
             && statement.tables().stream().noneMatch(table -> table.traits().isView());
     Optional<PackedRows> format =
@@ -348,6 +365,7 @@ final class StatementPipeline implements AutoCloseable {
   }
 
   private void acceptBatch(Batch batch) {
+    hasReceivedRows = true;
     tableCheck.throwIfFailed();
     if (!cancellation.isCancelled()) {
       output.addBatch(batch, cancellation);
