@@ -1,10 +1,13 @@
 package io.crosswind.server.engine.operator;
 
 import io.crosswind.server.batch.Batch;
+import io.crosswind.server.engine.key.KeyColumn;
 import io.crosswind.server.engine.key.Keys;
 import io.crosswind.server.engine.runtime.TaskRunner;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One hash table for each operand of a join's disjunction, over the same rows. A pair is found
@@ -14,9 +17,15 @@ final class DisjunctionIndex {
   private final boolean isTableLeft;
   private final List<Index> indexes;
 
-  /** Receives a pair, and returns whether {@code row} needs further ones. */
+  /** Receives pairs, and tells which rows of a semi or anti join need no more. */
   interface PairConsumer {
-    boolean acceptPair(int row, int tableRow);
+    boolean needsPairs(int row);
+
+    /** Returns the next row of {@code tableRow}'s chain that needs pairs, or -1. */
+    int findNextRow(JoinTable index, int tableRow);
+
+    /** {@code earlierPairCount} counts the pairs of {@code row} in the current chain. */
+    void acceptPair(int row, int tableRow, int earlierPairCount);
   }
 
   private record Index(JoinDefinition definition, JoinTable table, BitSet nullKeys) {}
@@ -33,13 +42,17 @@ final class DisjunctionIndex {
 
   DisjunctionIndex(TaskRunner runner, JoinDefinition definition, boolean isTableLeft, Batch rows) {
     this.isTableLeft = isTableLeft;
+    // The memory reservation grows with the rows' columns, so id IN (a, b, c) must index id once.
+    Map<List<KeyColumn>, JoinTable> tablesByKeys = new HashMap<>();
     indexes =
         definition.alternatives().stream()
             .map(definition::createIndexDefinition)
             .map(each ->
                 new Index(
                     each,
-                    new JoinTable(runner, each, isTableLeft, List.of(rows)),
+                    tablesByKeys.computeIfAbsent(
+                        each.getKeys(isTableLeft),
+                        _ -> new JoinTable(runner, each, isTableLeft, List.of(rows))),
                     each.findNullKeys(rows, isTableLeft)))
             .toList();
   }
@@ -53,11 +66,12 @@ final class DisjunctionIndex {
       for (int row = probe.nullKeys.nextClearBit(0);
           row < slots.length;
           row = probe.nullKeys.nextClearBit(row + 1)) {
-        for (int link = table.slots[slots[row]]; link != 0; link = table.links[link - 1]) {
-          if (probe.isEqual(row, link - 1)
-              && !isEqualBefore(probes, position, row, link - 1)
-              && !consumer.acceptPair(row, link - 1)) {
-            break;
+        int pairCount = 0;
+        for (int tableRow = table.slots[slots[row]] - 1;
+            tableRow >= 0 && consumer.needsPairs(row);
+            tableRow = consumer.findNextRow(table, tableRow)) {
+          if (probe.isEqual(row, tableRow) && !isEqualBefore(probes, position, row, tableRow)) {
+            consumer.acceptPair(row, tableRow, pairCount++);
           }
         }
       }

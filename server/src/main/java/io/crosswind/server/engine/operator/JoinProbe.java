@@ -64,7 +64,7 @@ final class JoinProbe {
     }
     if (!definition.alternatives().isEmpty() && table.rows.rowCount() > 0) {
       var index = new DisjunctionIndex(context, definition, isTableLeft, table.rows);
-      return pairs -> index.findPairs(pairs.batch, pairs::addPairIfNeeded);
+      return pairs -> index.findPairs(pairs.batch, pairs);
     }
     return marksTableRowsOnly && definition.residual() != null
         ? this::findUnmatchedPairs
@@ -109,10 +109,7 @@ final class JoinProbe {
     };
   }
 
-  /**
-   * Pairs each row with the table rows that have no match yet, and unlinks the others from their
-   * chains. Tasks may overwrite each other's links, because each link skips only matched rows.
-   */
+  /** Pairs each row with the table rows that have no match yet. */
   private void findUnmatchedPairs(Pairs pairs) {
     Keys keys = Keys.encodeRows(pairs.batch, definition.getKeys(!isTableLeft));
     long[] codes = keys.computeCodes();
@@ -123,7 +120,7 @@ final class JoinProbe {
       int row = rows[index];
       for (int tableRow = heads[index] - 1;
           tableRow >= 0;
-          tableRow = findNextUnmatchedRow(tableRow)) {
+          tableRow = table.findNextUnmatchedRow(tableRow, matchedTableRows)) {
         if (!matchedTableRows[tableRow]
             && table.codes[tableRow] == codes[row]
             && table.hasEqualKey(tableRow, keys, row)) {
@@ -131,16 +128,6 @@ final class JoinProbe {
         }
       }
     }
-  }
-
-  /** Returns -1 at the end of the chain. */
-  private int findNextUnmatchedRow(int tableRow) {
-    int link = table.links[tableRow];
-    while (link != 0 && matchedTableRows[link - 1]) {
-      link = table.links[link - 1];
-      table.links[tableRow] = link;
-    }
-    return link - 1;
   }
 
   /** Walks all rows' chains one link at a time, so that their cache misses overlap. */
@@ -274,10 +261,10 @@ final class JoinProbe {
   private record Side(Batch batch, int[] rows) {}
 
   /** The pairs with equal keys that one batch has found and not yet passed on. */
-  private final class Pairs {
+  private final class Pairs implements DisjunctionIndex.PairConsumer {
     private static final int MIN_CAPACITY = 256;
 
-    /** A row that needs one match tries this many points before all the others. */
+    /** A row that needs one match tries this many candidates before all the others. */
     private static final int FIRST_CHECK_PAIR_COUNT = 32;
 
     final boolean[] matchedRows;
@@ -306,15 +293,26 @@ final class JoinProbe {
       }
     }
 
-    /** Returns whether {@code row} needs further pairs. */
-    boolean addPairIfNeeded(int row, int tableRow) {
-      if (needsFirstMatchOnly && matchedRows[row]) {
-        return false;
-      }
+    @Override
+    public boolean needsPairs(int row) {
+      return !needsFirstMatchOnly || !matchedRows[row];
+    }
+
+    @Override
+    public int findNextRow(JoinTable index, int tableRow) {
+      return marksTableRowsOnly
+          ? index.findNextUnmatchedRow(tableRow, matchedTableRows)
+          : index.links[tableRow] - 1;
+    }
+
+    @Override
+    public void acceptPair(int row, int tableRow, int earlierPairCount) {
       if (!marksTableRowsOnly || !matchedTableRows[tableRow]) {
         addPair(row, tableRow);
       }
-      return true;
+      if (needsFirstMatchOnly && earlierPairCount == FIRST_CHECK_PAIR_COUNT) {
+        flush();
+      }
     }
 
     void addPair(int row, int tableRow) {

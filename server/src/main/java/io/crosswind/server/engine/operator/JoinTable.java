@@ -90,6 +90,19 @@ final class JoinTable {
     return rowSlots;
   }
 
+  /**
+   * Returns the next row of {@code row}'s chain that has no match, or -1, and unlinks those before
+   * it. Tasks may overwrite each other's links, because each link skips only matched rows.
+   */
+  int findNextUnmatchedRow(int row, boolean[] matchedRows) {
+    int link = links[row];
+    while (link != 0 && matchedRows[link - 1]) {
+      link = links[link - 1];
+      links[row] = link;
+    }
+    return link - 1;
+  }
+
   /** Returns whether two keys whose codes are equal are equal. */
   boolean hasEqualKey(int row, Keys probeKeys, int probeRow) {
     return keys == null
