@@ -153,6 +153,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The fault checker](testbed-fault-checker.md)
 - [Detecting growth in a long run](testbed-soak.md)
 - [The simulated WAN](testbed-wan.md)
+- [The main job on a contended host](benchmark-contended-host.md)
 
 ## Code structure
 
