@@ -25,6 +25,8 @@ final class GroupMember implements QueryWork {
   /** Counts this query at admission. Null for the first member, which the group's one counts. */
   private final @Nullable Reservation reservation;
 
+  private final CompletableFuture<Boolean> readingEnd = new CompletableFuture<>();
+  private volatile boolean hasAcquiredPermit;
   private volatile @Nullable CompletableFuture<?> lastReports;
   private volatile boolean hasConfirmedProofs;
   private boolean isClosed;
@@ -94,14 +96,21 @@ final class GroupMember implements QueryWork {
 
   @Override
   public BatchSource openResult(boolean isPrinted, CancellationToken cancellation) {
+    QueryGroup.Run run = cancellation.await(group.getRun());
     return new ResultReader(
-        cancellation.await(group.getRun()).execution(),
+        run.execution(),
         services.worker(),
         isPrinted,
         cancellation,
         morsels -> {
           if (hasConfirmedProofs && request.submitter().maxStalenessMillis() > 0) {
             group.cacheResult(morsels);
+          }
+        },
+        () -> {
+          if (run.memberCount() > 1 && !hasAcquiredPermit) {
+            SharedReaderLimit.acquirePermit(request.user(), readingEnd, cancellation);
+            hasAcquiredPermit = true;
           }
         });
   }
@@ -140,6 +149,7 @@ final class GroupMember implements QueryWork {
   public synchronized CompletableFuture<?> stopReading(@Nullable QueryError error) {
     CompletableFuture<?> reports = lastReports;
     if (reports == null) {
+      readingEnd.complete(true);
       reports = group.removeReader(error);
       lastReports = reports;
     }

@@ -33,6 +33,7 @@ final class ResultReader implements BatchSource {
   private final CancellationToken readerCancellation;
   private final CancellationToken queryCancellation;
   private final Consumer<List<Spool.Morsel>> wholeResultListener;
+  private final Runnable largeResultListener;
   private final boolean isPrinted;
   private @Nullable BatchSource source;
 
@@ -41,19 +42,22 @@ final class ResultReader implements BatchSource {
 
   /** If {@code isPrinted}, the rows are converted to text; see {@link ResultDecoder}. */
   ResultReader(Execution execution, Worker worker, boolean isPrinted) {
-    this(execution, worker, isPrinted, new CancellationToken(), _ -> {});
+    this(execution, worker, isPrinted, new CancellationToken(), _ -> {}, () -> {});
   }
 
   /**
    * {@code queryCancellation} stops this reader, and no other of the execution. {@code
-   * wholeResultListener} gets a result that is small enough to be withheld whole.
+   * wholeResultListener} gets a result that is small enough to be withheld whole. {@code
+   * largeResultListener} runs, and may block, before any but a very small result is decoded.
    */
   ResultReader(
       Execution execution,
       Worker worker,
       boolean isPrinted,
       CancellationToken queryCancellation,
-      Consumer<List<Spool.Morsel>> wholeResultListener) {
+      Consumer<List<Spool.Morsel>> wholeResultListener,
+      Runnable largeResultListener) {
+    this.largeResultListener = largeResultListener;
     this.wholeResultListener = wholeResultListener;
     this.queryCancellation = queryCancellation;
     this.isPrinted = isPrinted;
@@ -78,6 +82,11 @@ final class ResultReader implements BatchSource {
 
   private @Nullable BatchSource tryOpenResult(ResultView view) {
     Prefix prefix = readPrefix(view.streamIds(), addQueryCancellation(view.cancellation()));
+    if (!prefix.isWhole()
+        || prefix.morsels().stream().mapToLong(Spool.Morsel::byteCount).sum()
+            >= SharedReaderLimit.MIN_RESULT_BYTE_COUNT) {
+      largeResultListener.run();
+    }
     List<Integer> indexes = IntStream.range(0, view.streamIds().size()).boxed().toList();
     if (prefix.isWhole()) {
       if (!execution.pinStreams(view, indexes, readerCancellation)) {
