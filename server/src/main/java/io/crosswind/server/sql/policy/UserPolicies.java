@@ -6,6 +6,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.rules.Barriers;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.PolicyConfig;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.NamedRelation;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The policies that apply to one user. A table without any is unrestricted. */
@@ -87,6 +89,28 @@ public record UserPolicies(List<PolicyConfig> policies) {
               "permission denied for view %s: the policies of table %s could change which rows it hides; let the view read the source's table instead"
                   .formatted(view.name().name(), table.name()));
         }
+      }
+    }
+  }
+
+  /**
+   * Throws SQLSTATE 55000 if {@code query} reads a table of {@code all_tables} while a policy names
+   * a missing table, which may be that table under a former or misspelled name.
+   */
+  public void checkTableNames(AnalyzedQuery query, ClusterConfig config) {
+    Predicate<String> isListed =
+        name -> config.tables().stream().anyMatch(table -> table.name().equals(name));
+    for (PolicyConfig policy : policies) {
+      var name = new TableName(SCHEMA, policy.table());
+      if (!query.catalog().tables().containsKey(name)
+          && !query.catalog().unavailableTables().containsKey(name)
+          && !isListed.test(name.name())
+          && query.tables().stream()
+              .anyMatch(table -> table.schema().equals(SCHEMA) && !isListed.test(table.name()))) {
+        throw new QueryException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "a policy names the missing table \"%s\", so only administrators may read the tables of all_tables; correct or remove that policy"
+                .formatted(policy.table()));
       }
     }
   }

@@ -404,8 +404,10 @@ public final class RequestFactory implements RequestBuilder {
     QueryRequest rewritten = rewriteCatalog(client, request);
     ClientQuery origin = request.origin();
     User user = accessControl.getUser(client);
+    UserPolicies currentPolicies = selectPolicies(user);
+    currentPolicies.checkTableNames(request.query(), config.get());
     UserPolicies policies =
-        selectPolicies(user)
+        currentPolicies
             .replacePolicies(origin.context().policies())
             .retainTables(request.query().tables());
     policies.checkGrantedViews(request.query(), user);

@@ -214,6 +214,26 @@ class PolicyTest {
   }
 
   @Test
+  void policyWithoutItsTableClosesTheTablesOfAllTables() throws IOException {
+    try (TestCluster grouped =
+            TestCluster.startSecuredWithConfig(text ->
+                text.replace("{name: sales,", "{name: sales, group: branches,")
+                    .replace(
+                        "  - {name: orders, source: sales}",
+                        "  - {group: branches, all_tables: true}")
+                    .replace(
+                        "limits:",
+                        "source_groups: [{name: branches}]\npolicies: [{table: old_orders, group: low}]\nlimits:"));
+        Connection analyst = grouped.connect(0, "analyst")) {
+      assertThat(queryRows(analyst, "SELECT count(*) FROM customers")).containsExactly("20");
+      assertThatThrownBy(() -> queryRows(analyst, "SELECT count(*) FROM orders"))
+          .hasMessageContaining("a policy names the missing table \"old_orders\"");
+    } catch (SQLException failure) {
+      throw new AssertionError(failure);
+    }
+  }
+
+  @Test
   void invalidPolicyFailsItsQueriesOrTheFile() throws IOException {
     try {
       cluster.updateConfig(0, text -> text.replace("masks: {name:", "masks: {old_name:"));
