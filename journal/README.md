@@ -131,6 +131,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Views as grants, and views that users save](clients-views.md)
 - [LDAP, OIDC and service accounts](security-sign-in.md)
 - [Row filters and masks](security-policies.md)
+- [The query history](query-history.md)
 - [What TLS costs on the main job](security-tls-cost.md)
 
 ## Scale

@@ -34,10 +34,11 @@ public final class BatchBuilder {
   }
 
   /** Returns the batches that hold {@code rows}. */
-  public static List<Batch> createBatches(int columnCount, List<List<String>> rows) {
+  public static List<Batch> createBatches(
+      int columnCount, List<? extends List<? extends @Nullable String>> rows) {
     List<Batch> batches = new ArrayList<>();
     var builder = new BatchBuilder(columnCount, batches::add);
-    for (List<String> row : rows) {
+    for (List<? extends @Nullable String> row : rows) {
       for (int column = 0; column < columnCount; column++) {
         builder.setString(column, row.get(column));
       }

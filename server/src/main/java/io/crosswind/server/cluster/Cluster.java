@@ -14,6 +14,7 @@ import io.crosswind.server.cluster.membership.RegionProber;
 import io.crosswind.server.cluster.membership.ServerChecker;
 import io.crosswind.server.cluster.querylog.ClusterState;
 import io.crosswind.server.cluster.querylog.DeliveryMigration;
+import io.crosswind.server.cluster.querylog.FinishedQueryBuffer;
 import io.crosswind.server.cluster.querylog.LeaderPlacement;
 import io.crosswind.server.cluster.querylog.LeaderTasks;
 import io.crosswind.server.cluster.querylog.LogService;
@@ -135,6 +136,10 @@ public final class Cluster implements AutoCloseable {
 
   public QueryLog getQueryLog() {
     return queryLog;
+  }
+
+  public FinishedQueryBuffer getFinishedQueries() {
+    return state.getFinishedQueries();
   }
 
   public ViewStore getViewStore() {

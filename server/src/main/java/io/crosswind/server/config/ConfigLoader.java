@@ -285,6 +285,8 @@ public final class ConfigLoader {
             "max_result_mb",
             "max_estimate_ms",
             "drain_timeout_ms",
+            "history_retention_days",
+            "history_max_mb",
             "staleness_defaults");
     return new LimitsConfig(
         parseDuration(limits, "max_queue_ms", 0, 10_000),
@@ -297,7 +299,16 @@ public final class ConfigLoader {
             .orElse(16_384L),
         parseDuration(limits, "max_estimate_ms", 1, 0),
         parseDuration(limits, "drain_timeout_ms", 0, LimitsConfig.DEFAULT_DRAIN_TIMEOUT_MS),
-        StalenessDefaults.parseDefaults(limits.listItems("staleness_defaults")));
+        StalenessDefaults.parseDefaults(limits.listItems("staleness_defaults")),
+        new HistoryLimits(
+            limits
+                .findValue("history_retention_days")
+                .map(value -> value.asLong(0, 36_500))
+                .orElse(HistoryLimits.DEFAULT.retentionDays()),
+            limits
+                .findValue("history_max_mb")
+                .map(value -> value.asLong(1, Integer.MAX_VALUE))
+                .orElse(HistoryLimits.DEFAULT.maxMb())));
   }
 
   private static long parseDuration(

@@ -17,7 +17,8 @@ public record LimitsConfig(
     long maxResultMb,
     long maxEstimateMs,
     long drainTimeoutMs,
-    StalenessDefaults stalenessDefaults) {
+    StalenessDefaults stalenessDefaults,
+    HistoryLimits history) {
   static final long DEFAULT_DRAIN_TIMEOUT_MS = 20_000;
 
   /**
@@ -38,6 +39,7 @@ public record LimitsConfig(
         maxResultMb,
         maxEstimateMs,
         DEFAULT_DRAIN_TIMEOUT_MS,
-        StalenessDefaults.NONE);
+        StalenessDefaults.NONE,
+        HistoryLimits.DEFAULT);
   }
 }

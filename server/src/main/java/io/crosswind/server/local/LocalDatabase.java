@@ -580,12 +580,9 @@ public final class LocalDatabase implements AutoCloseable {
     return instances.findServer();
   }
 
-  void restartIfExited() {
-    instances.getInstance();
-  }
-
-  public ProcessHandle getProcessHandle() {
-    return instances.getInstance().server.getHandle();
+  /** Returns the current run of the server, which this call starts again if it has exited. */
+  public LocalServer getServer() {
+    return instances.getInstance().server;
   }
 
   private static <T> T useConnection(

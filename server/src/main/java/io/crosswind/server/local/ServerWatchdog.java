@@ -53,7 +53,7 @@ public final class ServerWatchdog implements AutoCloseable {
     } finally {
       probedServer = null;
     }
-    database.restartIfExited();
+    var _ = database.getServer();
   }
 
   private void handleStall(Duration stall) {

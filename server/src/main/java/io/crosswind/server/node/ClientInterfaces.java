@@ -1,6 +1,7 @@
 package io.crosswind.server.node;
 
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.server.activity.SessionRegistry;
 import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeCertificate;
@@ -84,7 +85,7 @@ final class ClientInterfaces implements AutoCloseable {
     views.installCatalog(catalog);
   }
 
-  void start(Exchange exchange, Membership membership) {
+  void start(SessionRegistry sessions, Exchange exchange, Membership membership) {
     if (accessControl.requiresPassword()) {
       closeActions.add(accessControl.startUsersComparison(exchange, membership)::close);
     }
@@ -95,7 +96,8 @@ final class ClientInterfaces implements AutoCloseable {
             .orElse(null);
     var sqlAddress = new InetSocketAddress(node.listenHost(), node.sqlPort());
     closeActions.add(
-        new PgWireServer(sqlAddress, tlsContext, dispatcher, accessControl, exchange, membership)
+        new PgWireServer(
+                sqlAddress, tlsContext, dispatcher, accessControl, sessions, exchange, membership)
             ::close);
     var httpAddress = new InetSocketAddress(node.listenHost(), node.httpPort());
     var httpServer =

@@ -3,6 +3,7 @@ package io.crosswind.server.node;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.server.activity.SessionRegistry;
 import io.crosswind.server.admission.AdmissionController;
 import io.crosswind.server.admission.StallMonitor;
 import io.crosswind.server.balancing.ReplicaBalancer;
@@ -25,6 +26,7 @@ import io.crosswind.server.execution.coordinator.QueryDirectory;
 import io.crosswind.server.execution.worker.LocalSlots;
 import io.crosswind.server.execution.worker.Worker;
 import io.crosswind.server.execution.worker.WorkerServices;
+import io.crosswind.server.history.QueryHistory;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.local.ServerWatchdog;
 import io.crosswind.server.local.process.LocalOptions;
@@ -181,11 +183,21 @@ public final class Node implements AutoCloseable {
             worker,
             new HedgeBudget());
     var directory = new QueryDirectory(services);
+    var history =
+        new QueryHistory(
+            () -> config,
+            dataDirectory.resolve("history"),
+            cluster.getFinishedQueries(),
+            exchange,
+            membership,
+            localDatabase);
+    closer.register(history::close);
+    var sessions = new SessionRegistry(exchange, membership);
     var sqlServices =
         SqlServices.create(
             () -> config,
             dataDirectory,
-            new ClusterAnalysisServices(services, directory),
+            new ClusterAnalysisServices(services, directory, history, sessions),
             localDatabase,
             cluster.getViewStore(),
             spoolFactory,
@@ -216,7 +228,7 @@ public final class Node implements AutoCloseable {
             ::close);
     catalogService.start();
     telemetry.start();
-    clients.start(exchange, membership);
+    clients.start(sessions, exchange, membership);
     Thread.startVirtualThread(coordinator::warmUp);
     LOGGER.info(
         "node {} listens on {}: SQL port {}, HTTP port {}",

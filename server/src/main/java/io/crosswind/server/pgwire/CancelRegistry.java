@@ -35,8 +35,11 @@ final class CancelRegistry {
   private static final int MAX_DELIVERY_ID_COUNT = 64;
 
   private final Map<CancelRequest, Target> targets = new ConcurrentHashMap<>();
-  private final AtomicInteger sequence = new AtomicInteger();
   private final SecureRandom random = new SecureRandom();
+
+  /** Starts at random, so that a restart or two nodes with one hash rarely repeat a process ID. */
+  private final AtomicInteger sequence = new AtomicInteger(random.nextInt());
+
   private final Exchange exchange;
   private final Membership membership;
 
@@ -58,10 +61,12 @@ final class CancelRegistry {
     exchange.registerCallHandler(CancelRequest.class, (_, request) -> cancelLocally(request));
   }
 
-  CancelRequest registerSession(Runnable cancelAction) {
-    int processId =
-        (hashNode(membership.getLocalNode()) << SEQUENCE_BIT_COUNT)
-            | Math.floorMod(sequence.incrementAndGet(), 1 << SEQUENCE_BIT_COUNT);
+  int createProcessId() {
+    return (hashNode(membership.getLocalNode()) << SEQUENCE_BIT_COUNT)
+        | Math.floorMod(sequence.incrementAndGet(), 1 << SEQUENCE_BIT_COUNT);
+  }
+
+  CancelRequest registerSession(int processId, Runnable cancelAction) {
     var key = new CancelRequest(processId, random.nextInt());
     targets.put(key, new Target(cancelAction, EvictingQueue.create(MAX_DELIVERY_ID_COUNT)));
     return key;

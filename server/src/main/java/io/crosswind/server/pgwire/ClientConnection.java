@@ -3,8 +3,10 @@ package io.crosswind.server.pgwire;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.activity.SessionRegistry;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.security.AccessControl;
+import io.crosswind.server.security.Client;
 import io.crosswind.server.sql.session.QueryDispatcher;
 import io.crosswind.server.sql.session.Session;
 import java.io.IOException;
@@ -32,6 +34,7 @@ final class ClientConnection {
       QueryDispatcher dispatcher,
       AccessControl accessControl,
       CancelRegistry cancelRegistry,
+      SessionRegistry sessions,
       Supplier<Optional<String>> drainReason,
       Semaphore sessionSlots,
       CancellationToken shutdown,
@@ -70,24 +73,32 @@ final class ClientConnection {
   }
 
   private void runSession(StartupHandler.Login login) throws IOException {
+    Client client = login.client();
+    int processId = services.cancelRegistry().createProcessId();
     var session =
-        new Session(services.dispatcher(), login.client(), login.parameters(), writer::sendNotice);
+        new Session(
+            services.dispatcher(), client, processId, login.parameters(), writer::sendNotice);
+    var messages = new MessageQueue(services.dispatcher().createMemoryAccount(client));
+    var activity =
+        new SessionActivity(
+            session,
+            messages,
+            processId,
+            services.sessions().getLocalNode(),
+            services.accessControl().getUser(client),
+            client.address());
     if (!services.sessionSlots().tryAcquire()) {
       throw new QueryException(
           SqlState.TOO_MANY_CONNECTIONS,
           "too many connections: the limit is %d per node"
               .formatted(PgWireServer.MAX_SESSION_COUNT));
     }
-    CancelRequest key = services.cancelRegistry().registerSession(session::cancelRequest);
+    CancelRequest key =
+        services.cancelRegistry().registerSession(processId, session::cancelRequest);
     try (session;
-        var messages = new MessageQueue(services.dispatcher().createMemoryAccount(login.client()));
-        var _ =
-            services
-                .shutdown()
-                .onCancel(() -> {
-                  session.cancelAllRequests(SHUTDOWN);
-                  messages.endWithError(SHUTDOWN);
-                })) {
+        messages;
+        var _ = services.sessions().addSession(activity);
+        var _ = services.shutdown().onCancel(() -> activity.endSession(SHUTDOWN))) {
       writer.startMessage('K').writeInt(key.processId()).writeInt(key.secretKey());
       writer.finishMessage();
       writer.sendReady(session.getParameters(), session.getStatus());
@@ -95,7 +106,11 @@ final class ClientConnection {
       Thread.startVirtualThread(() -> readMessages(messages, session));
       var protocol =
           new QueryProtocol(
-              session, messages, writer, new BinaryFormat(services.dispatcher().getEvaluator()));
+              session,
+              activity,
+              messages,
+              writer,
+              new BinaryFormat(services.dispatcher().getEvaluator()));
       boolean isOpen = true;
       while (isOpen) {
         isOpen = protocol.processMessage(takeMessage(messages, session));

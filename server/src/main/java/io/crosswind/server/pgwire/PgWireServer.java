@@ -1,6 +1,7 @@
 package io.crosswind.server.pgwire;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.server.activity.SessionRegistry;
 import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ConfigException;
@@ -44,6 +45,7 @@ public final class PgWireServer implements AutoCloseable {
       @Nullable SSLContext tlsContext,
       QueryDispatcher dispatcher,
       AccessControl accessControl,
+      SessionRegistry sessions,
       Exchange exchange,
       Membership membership) {
     Gauge.builder("crosswind.sql.connections", sockets::size).register(Metrics.globalRegistry);
@@ -52,6 +54,7 @@ public final class PgWireServer implements AutoCloseable {
             dispatcher,
             accessControl,
             new CancelRegistry(exchange, membership),
+            sessions,
             membership::findDrainReason,
             new Semaphore(MAX_SESSION_COUNT),
             new CancellationToken(),

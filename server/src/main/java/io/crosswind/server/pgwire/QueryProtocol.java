@@ -30,6 +30,7 @@ final class QueryProtocol {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryProtocol.class);
 
   private final Session session;
+  private final SessionActivity activity;
   private final SessionObjects objects;
   private final MessageQueue messages;
   private final BackendWriter writer;
@@ -40,8 +41,13 @@ final class QueryProtocol {
   private boolean followsExecute;
 
   QueryProtocol(
-      Session session, MessageQueue messages, BackendWriter writer, BinaryFormat binaryFormat) {
+      Session session,
+      SessionActivity activity,
+      MessageQueue messages,
+      BackendWriter writer,
+      BinaryFormat binaryFormat) {
     this.session = session;
+    this.activity = activity;
     this.messages = messages;
     this.writer = writer;
     this.binaryFormat = binaryFormat;
@@ -92,6 +98,7 @@ final class QueryProtocol {
       isSkippingToSync = false;
       isRequestOpen = false;
 
+      activity.finishRequest();
       writer.sendReady(session.getParameters(), session.getStatus());
     }
     if (!isRequestOpen) {
@@ -149,6 +156,7 @@ final class QueryProtocol {
     }
     session.checkSyntaxBeforeCommit(sql, statements);
     for (int index = 0; index < statements.size(); index++) {
+      activity.startStatement(statements.get(index).sql());
       String commandTag =
           executeSimpleStatement(StatementParser.parseStatement(statements.get(index)), true);
       // The last tag tells the client that the implicit transaction has committed.
@@ -199,7 +207,9 @@ final class QueryProtocol {
     if (name.isEmpty()) {
       objects.removeStatement(name);
     }
-    Statement statement = StatementParser.parseSingleStatement(message.readString());
+    String sql = message.readString();
+    activity.startStatement(sql);
+    Statement statement = StatementParser.parseSingleStatement(sql);
     objects.addStatement(
         name, session.prepareStatement(statement, message.readList(message::readInt)));
     writer.writeEmptyMessage('1');
@@ -250,6 +260,9 @@ final class QueryProtocol {
   private void executePortal(FrontendMessage message) throws IOException {
     Portal portal = objects.getPortal(message.readString());
     int rowLimit = message.readInt();
+    if (portal.getStatement() instanceof Statement.WithQuery statement) {
+      activity.startStatement(statement.query().sql());
+    }
     if (inserts.tryDefer(portal)) {
       return;
     }

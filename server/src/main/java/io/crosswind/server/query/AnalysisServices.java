@@ -2,6 +2,7 @@ package io.crosswind.server.query;
 
 import io.crosswind.planner.schema.UserType;
 import io.crosswind.server.config.PinnedTable;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -26,4 +27,16 @@ public interface AnalysisServices {
    * first, without their stages, and with long SQL truncated.
    */
   List<QueryReport> listReports(@Nullable String user, int maxCount);
+
+  /**
+   * Blocks until this node's history tables have the finished queries of {@code user}, or of all
+   * users if it is null. Returns the time before which entries have expired.
+   */
+  Instant awaitHistory(@Nullable String user);
+
+  /** Blocks. Returns the SQL sessions of the nodes that answer. */
+  List<SessionReport> listSessions(SessionViewer viewer);
+
+  /** Blocks. Ignores the signals for sessions that {@code viewer} may not see. */
+  void signalSessions(SessionViewer viewer, List<SessionSignal> signals);
 }

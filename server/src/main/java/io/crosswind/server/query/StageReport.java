@@ -1,5 +1,6 @@
 package io.crosswind.server.query;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param isInFinalPlan false if a plan switch abandoned the stage
  * @param dispatchMs when the coordinator sent the stage to its node; null in reports of 0.2.0
  * @param relay the node through which the last of its output passed, or null
+ * @param outputByteCount the size of its output as text
+ * @param workShare the query's fraction of the stage, which equal queries share
  */
 public record StageReport(
     int id,
@@ -30,7 +33,14 @@ public record StageReport(
     long bytes,
     boolean isInFinalPlan,
     @Nullable Double dispatchMs,
-    @Nullable String relay) {
+    @Nullable String relay,
+    @JsonIgnore long outputByteCount,
+    @JsonIgnore double workShare) {
+  /** A stage that an earlier release stored has no {@code workShare}. */
+  public StageReport {
+    workShare = workShare == 0 ? 1 : workShare;
+  }
+
   /** Returns {@code sourceMs} unless the stage ran on a node. */
   public double computeSourceServerMillis() {
     return site.equals(node) ? 0 : sourceMs;
@@ -39,6 +49,19 @@ public record StageReport(
   /** Returns the same measurements under another description of the stage. */
   public StageReport withDefinition(
       int newId, String newSql, List<Integer> newInputs, boolean isStillInFinalPlan) {
+    return copyStage(newId, newSql, newInputs, isStillInFinalPlan, workShare);
+  }
+
+  public StageReport withWorkShare(double newWorkShare) {
+    return copyStage(id, sql, inputs, isInFinalPlan, newWorkShare);
+  }
+
+  private StageReport copyStage(
+      int newId,
+      String newSql,
+      List<Integer> newInputs,
+      boolean isStillInFinalPlan,
+      double newWorkShare) {
     return new StageReport(
         newId,
         site,
@@ -57,6 +80,8 @@ public record StageReport(
         bytes,
         isStillInFinalPlan,
         dispatchMs,
-        relay);
+        relay,
+        outputByteCount,
+        newWorkShare);
   }
 }

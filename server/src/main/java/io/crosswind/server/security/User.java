@@ -4,6 +4,7 @@ import com.google.common.graph.Traverser;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.query.NamedRelation;
 import io.crosswind.server.query.QueryAccess;
+import io.crosswind.server.query.SessionViewer;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,6 +44,10 @@ public record User(
   /** Returns the value that identifies this account as the owner of a query or a view. */
   public String getOwnerKey() {
     return QueryAccess.formatOwnerKey(name, accountId);
+  }
+
+  public SessionViewer toSessionViewer() {
+    return new SessionViewer(name, getOwnerKey(), isAdmin);
   }
 
   /**

@@ -70,7 +70,9 @@ public final class TestCluster implements AutoCloseable {
             9,
             true,
             null,
-            null);
+            null,
+            0,
+            1);
     return new QueryReport(
         id,
         "analyst",

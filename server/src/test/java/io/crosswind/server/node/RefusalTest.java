@@ -8,6 +8,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.DatabaseLocale;
+import io.crosswind.server.activity.SessionRegistry;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.cluster.view.ViewStore;
 import io.crosswind.server.config.ClusterConfig;
@@ -84,7 +85,10 @@ class RefusalTest {
               List.of(),
               Map.of()),
           Map.of());
-      clients.start(exchange, new FakeMembership(config, node.id(), node.id(), 1));
+      clients.start(
+          new SessionRegistry(exchange, new FakeMembership(config, node.id(), node.id(), 1)),
+          exchange,
+          new FakeMembership(config, node.id(), node.id(), 1));
 
       HttpResponse<String> response =
           http.send(

@@ -41,7 +41,8 @@ class CancelRegistryTest {
       var local = new CancelRegistry(lossyExchange, new FakeMembership(config, "n0", "n0", 1));
       var remote = new CancelRegistry(remoteExchange, new FakeMembership(config, "n1", "n0", 1));
       var cancelCount = new AtomicInteger();
-      CancelRequest key = remote.registerSession(cancelCount::incrementAndGet);
+      CancelRequest key =
+          remote.registerSession(remote.createProcessId(), cancelCount::incrementAndGet);
       remoteExchange.start();
       localExchange.start();
 
@@ -65,7 +66,8 @@ class CancelRegistryTest {
       var local = new CancelRegistry(localExchange, new FakeMembership(config, "n0", "n0", 1));
       var remote = new CancelRegistry(remoteExchange, new FakeMembership(config, "n1", "n0", 1));
       var isCancelled = new AtomicBoolean();
-      CancelRequest key = remote.registerSession(() -> isCancelled.set(true));
+      CancelRequest key =
+          remote.registerSession(remote.createProcessId(), () -> isCancelled.set(true));
       localExchange.start();
       CompletableFuture<Void> remoteStart =
           CompletableFuture.runAsync(

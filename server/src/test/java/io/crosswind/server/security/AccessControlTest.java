@@ -124,7 +124,8 @@ class AccessControlTest {
     try (Connection connection = cluster.connect(0, "analyst")) {
       assertThat(
               queryRows(
-                  connection, "SELECT query FROM pg_stat_activity WHERE query ILIKE '%select%'"))
+                  connection,
+                  "SELECT query FROM pg_stat_get_activity(NULL) WHERE query ILIKE '%select%'"))
           .isEmpty();
     }
   }

@@ -26,6 +26,9 @@ public final class ClusterState implements ReplicatedState {
   /** Far more transactions than commit while one node repeats a command. */
   private static final int MAX_VIEW_OUTCOME_COUNT = 50_000;
 
+  /** After this advance of the log's clock, a final report's node has lost its statistics. */
+  private static final Duration STATISTICS_TIMEOUT = Duration.ofSeconds(65);
+
   private record Entry(int formatVersion, Command command) {}
 
   private record SnapshotHeader(
@@ -43,6 +46,7 @@ public final class ClusterState implements ReplicatedState {
   private final QueryTable queries;
   private final Runnable onChange;
   private final SequencedMap<Long, ViewOutcome> viewOutcomes = new LinkedHashMap<>();
+  private final FinishedQueryBuffer finishedQueries = new FinishedQueryBuffer();
   private final UploadTable uploads = new UploadTable();
   private volatile long clockMillis;
 
@@ -69,6 +73,10 @@ public final class ClusterState implements ReplicatedState {
 
   public ViewTable getViews() {
     return views;
+  }
+
+  public FinishedQueryBuffer getFinishedQueries() {
+    return finishedQueries;
   }
 
   long getClockMillis() {
@@ -156,6 +164,11 @@ public final class ClusterState implements ReplicatedState {
   @Override
   public byte[] applyCommand(byte[] command) {
     return RecordCodec.encodeValue(Command.Result.class, executeEntry(command));
+  }
+
+  @Override
+  public void finishEntry(long logId, long index) {
+    finishedQueries.finishEntry(logId, index);
   }
 
   private Command.Result executeEntry(byte[] command) {
@@ -247,12 +260,21 @@ public final class ClusterState implements ReplicatedState {
   @Override
   public synchronized void clear() {
     queries.clear();
+    finishedQueries.interruptRun();
     viewOutcomes.clear();
     uploads.clear();
     clockChangeNanos = System.nanoTime();
     clockMillis = 0;
     views = ViewTable.EMPTY;
     gateways = GatewayTable.EMPTY;
+  }
+
+  /** A report that is final and has its statistics never changes again, so it is buffered once. */
+  private void storeQuery(LoggedQuery query) {
+    queries.putQuery(query);
+    if (query.isFinished() && !query.summary().hasPendingStatistics()) {
+      finishedQueries.addQuery(query);
+    }
   }
 
   private Command.Result saveQuery(Command.Save save) {
@@ -264,7 +286,7 @@ public final class ClusterState implements ReplicatedState {
     if (earlier.isPresent()) {
       return earlier.get();
     }
-    queries.putQuery(LoggedQuery.create(save.query(), save.incarnation(), clockMillis));
+    storeQuery(LoggedQuery.create(save.query(), save.incarnation(), clockMillis));
     return Command.Result.of(true);
   }
 
@@ -288,14 +310,14 @@ public final class ClusterState implements ReplicatedState {
     }
     if (saved != null && saved.isResubmitted()) {
       // A client has the ID after all, so the query must run: it waits for a takeover.
-      queries.putQuery(saved.withOwner(saved.getReport().node(), saved.getReport().attempt(), 0));
+      storeQuery(saved.withOwner(saved.getReport().node(), saved.getReport().attempt(), 0));
       return false;
     }
     queries.releaseKey(failed);
     SavedQuery keyless =
         new SavedQuery(
             failed.report(), failed.settings(), failed.isStored(), null, List.of(), List.of(), 0);
-    queries.putQuery(LoggedQuery.create(keyless, 0, clockMillis));
+    storeQuery(LoggedQuery.create(keyless, 0, clockMillis));
     return true;
   }
 
@@ -322,7 +344,7 @@ public final class ClusterState implements ReplicatedState {
     byte[] compressedStages =
         Objects.requireNonNullElseGet(
             finish.compressedStages(), () -> LoggedQuery.compressStages(report.stages()));
-    queries.putQuery(new LoggedQuery(summary, compressedStages, 0, false, clockMillis));
+    storeQuery(new LoggedQuery(summary, compressedStages, 0, false, clockMillis));
     return true;
   }
 
@@ -334,7 +356,7 @@ public final class ClusterState implements ReplicatedState {
         || command.mark().compareTo(saved.summary().finishingMark()) < 0) {
       return false;
     }
-    queries.putQuery(saved.withFinishingMark(command.mark()));
+    storeQuery(saved.withFinishingMark(command.mark()));
     return true;
   }
 
@@ -353,7 +375,7 @@ public final class ClusterState implements ReplicatedState {
         || saved.getReport().attempt() != statistics.attempt()) {
       return false;
     }
-    queries.putQuery(saved.withStatistics(statistics));
+    storeQuery(saved.withStatistics(statistics));
     return true;
   }
 
@@ -362,7 +384,7 @@ public final class ClusterState implements ReplicatedState {
     if (saved == null || saved.isFinished() || claim.attempt() != saved.getReport().attempt() + 1) {
       return false;
     }
-    queries.putQuery(
+    storeQuery(
         saved.summary().isFinishing()
             ? saved.withUnknownOutcome(clockMillis)
             : saved.withOwner(claim.node(), claim.attempt(), claim.incarnation()));
@@ -373,6 +395,9 @@ public final class ClusterState implements ReplicatedState {
     clockMillis = Math.max(clockMillis, advance.clockMillis());
     clockChangeNanos = System.nanoTime();
     uploads.removeExpired(clockMillis);
+    queries
+        .listPendingStatistics(clockMillis - STATISTICS_TIMEOUT.toMillis())
+        .forEach(query -> storeQuery(query.dropPendingStatistics()));
     queries.removeFinishedBefore(clockMillis - advance.retentionMillis());
     return true;
   }

@@ -43,6 +43,12 @@ record LoggedQuery(
     return Zstd.compress(RecordCodec.encodeStored(Stages.class, new Stages(stages)), 1);
   }
 
+  static List<StageReport> decompressStages(byte[] compressedStages) {
+    byte[] bytes =
+        Zstd.decompress(compressedStages, (int) Zstd.getFrameContentSize(compressedStages));
+    return RecordCodec.decodeStored(Stages.class, bytes).stages();
+  }
+
   QueryReport getReport() {
     return summary.report();
   }
@@ -52,9 +58,7 @@ record LoggedQuery(
   }
 
   SavedQuery expandQuery() {
-    byte[] bytes =
-        Zstd.decompress(compressedStages, (int) Zstd.getFrameContentSize(compressedStages));
-    List<StageReport> stages = RecordCodec.decodeStored(Stages.class, bytes).stages();
+    List<StageReport> stages = decompressStages(compressedStages);
     return summary.withReport(
         Reports.replaceContent(getReport(), getReport().sql(), stages), summary.resultNodes());
   }
@@ -100,6 +104,15 @@ record LoggedQuery(
                 summary.resultNodes())
             .withPendingStatistics(false),
         statistics.compressedStages(),
+        ownerIncarnation,
+        isResubmitted,
+        finishedClockMillis);
+  }
+
+  LoggedQuery dropPendingStatistics() {
+    return new LoggedQuery(
+        summary.withPendingStatistics(false),
+        compressedStages,
         ownerIncarnation,
         isResubmitted,
         finishedClockMillis);

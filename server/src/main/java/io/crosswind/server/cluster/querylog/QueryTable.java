@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +85,9 @@ final class QueryTable {
 
   /** When this process first stored each unfinished query. It is not replicated. */
   private final Map<String, Long> firstSeenNanos = new HashMap<>();
+
+  /** The finished queries whose statistics are pending. */
+  private final Set<String> pendingIds = new TreeSet<>();
 
   private final Map<IdempotencyKey, String> idsByKey = new ConcurrentHashMap<>();
   private final Map<String, Deque<String>> orderedIdsByUser = new HashMap<>();
@@ -155,6 +160,11 @@ final class QueryTable {
     String id = query.getReport().id();
     Optional<IdempotencyKey> key = IdempotencyKey.findKey(query.summary());
     key.ifPresent(present -> idsByKey.put(present, id));
+    if (query.summary().hasPendingStatistics()) {
+      pendingIds.add(id);
+    } else {
+      pendingIds.remove(id);
+    }
     Row row;
     if (query.isFinished()) {
       unfinishedQueries.remove(id);
@@ -180,6 +190,16 @@ final class QueryTable {
     }
   }
 
+  /** Returns the queries that finished before {@code clockMillis}, and still lack statistics. */
+  List<LoggedQuery> listPendingStatistics(long clockMillis) {
+    return pendingIds.stream()
+        .map(this::getRow)
+        .filter(
+            row -> row instanceof Finished finished && finished.finishedClockMillis() < clockMillis)
+        .map(this::readQuery)
+        .toList();
+  }
+
   /** Lets another query take the idempotency key of {@code query}. */
   void releaseKey(SavedQuery query) {
     IdempotencyKey.findKey(query).ifPresent(key -> idsByKey.remove(key, query.report().id()));
@@ -190,6 +210,7 @@ final class QueryTable {
       if (rows.get(id) instanceof Finished finished
           && finished.finishedClockMillis() < clockMillis) {
         rows.remove(id);
+        pendingIds.remove(id);
         if (finished.key() != null) {
           idsByKey.remove(finished.key());
         }

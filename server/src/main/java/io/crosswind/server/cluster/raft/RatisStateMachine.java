@@ -144,6 +144,7 @@ final class RatisStateMachine extends BaseStateMachine {
     LogEntryProto entry = transaction.getLogEntry();
     appliedByteCount.addAndGet(entry.getSerializedSize());
     byte[] result = state.applyCommand(entry.getStateMachineLogEntry().getLogData().toByteArray());
+    state.finishEntry(directory.getLogId(), entry.getIndex());
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(result)));
   }

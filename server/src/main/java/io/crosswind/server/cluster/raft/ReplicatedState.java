@@ -9,6 +9,9 @@ public interface ReplicatedState {
   /** Applies a committed command and returns its result. */
   byte[] applyCommand(byte[] command);
 
+  /** Follows {@link #applyCommand} with the position of its entry. */
+  default void finishEntry(long logId, long index) {}
+
   /** The state at one instant, which another thread writes while further commands are applied. */
   interface SnapshotWriter extends AutoCloseable {
     void writeSnapshot(DataOutputStream output) throws IOException;

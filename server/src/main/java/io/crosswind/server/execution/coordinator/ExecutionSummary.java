@@ -155,7 +155,9 @@ record ExecutionSummary(
             .map(stream -> stream.getStatus().lastRelay())
             .filter(Objects::nonNull)
             .findFirst()
-            .orElse(null));
+            .orElse(null),
+        progress.byteCount(),
+        /* workShare= */ 1);
   }
 
   private static double roundMillis(double millis) {

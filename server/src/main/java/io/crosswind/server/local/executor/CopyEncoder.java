@@ -5,18 +5,18 @@ import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.postgres.Command;
 
 /** Writes batches in the text format of COPY, through a buffer of constant size. */
-final class CopyEncoder {
+public final class CopyEncoder {
   private static final int BUFFER_BYTE_COUNT = 64 * 1024;
 
   private final Command.CopyWriter writer;
   private byte[] buffer = new byte[0];
   private int length;
 
-  CopyEncoder(Command.CopyWriter writer) {
+  public CopyEncoder(Command.CopyWriter writer) {
     this.writer = writer;
   }
 
-  void writeBatch(Batch rows) {
+  public void writeBatch(Batch rows) {
     Batch batch = rows.toText();
     // An escape doubles a byte, and NULL with its separator takes 3 bytes.
     int capacity = (int) Math.min(BUFFER_BYTE_COUNT, 3 * batch.getByteCount() + 3);

@@ -29,6 +29,12 @@ public final class LocalServer implements AutoCloseable {
   /** Runs source-free statements. It reads the catalog, and creates only temporary tables. */
   public static final String READER_LOGIN = "crosswind_reader";
 
+  /**
+   * Reads the query history. It runs only statements that were printed from an algebra, and never a
+   * client's text.
+   */
+  public static final String MONITOR_LOGIN = "crosswind_monitor";
+
   /** Owns the empty logical tables and the views. The logins assume it only for generated DDL. */
   public static final String SCHEMA_ROLE = "crosswind_schema";
 
@@ -64,6 +70,7 @@ public final class LocalServer implements AutoCloseable {
   public final ConnectionPool analysisPool;
   public final ConnectionPool stagePool;
   public final ConnectionPool readerPool;
+  public final ConnectionPool monitorPool;
   private final ConnectionPool probePool;
 
   public LocalServer(LocalOptions options, DatabaseLocale locale) {
@@ -86,6 +93,7 @@ public final class LocalServer implements AutoCloseable {
     // misestimated input is quadratic. See journal/local-stage-execution.md.
     stagePool = createPool(WORKER_LOGIN, options.slotCount(), Map.of("enable_nestloop", "off"));
     readerPool = createPool(READER_LOGIN, READER_SLOT_COUNT, Map.of());
+    monitorPool = createPool(MONITOR_LOGIN, READER_SLOT_COUNT, Map.of());
     probePool = new ConnectionPool(createOptions(DATABASE, READER_LOGIN, Map.of()), 1, null);
     try {
       createDatabase();
@@ -217,7 +225,7 @@ public final class LocalServer implements AutoCloseable {
 
   @Override
   public void close() {
-    List.of(ownerPool, lookupPool, analysisPool, stagePool, readerPool, probePool)
+    List.of(ownerPool, lookupPool, analysisPool, stagePool, readerPool, monitorPool, probePool)
         .forEach(ConnectionPool::close);
     process.close();
   }
@@ -291,13 +299,15 @@ public final class LocalServer implements AutoCloseable {
         """
         CREATE ROLE %1$s LOGIN NOINHERIT;
         CREATE ROLE %2$s LOGIN NOINHERIT;
+        CREATE ROLE %6$s LOGIN NOINHERIT;
         CREATE ROLE %4$s ROLE %1$s, %2$s;
         GRANT CREATE ON SCHEMA public TO %4$s;
         GRANT CREATE ON DATABASE %5$s TO %4$s;
         SET LOCAL allow_system_table_mods = on;
         CREATE SCHEMA %3$s AUTHORIZATION %1$s\
         """
-            .formatted(WORKER_LOGIN, READER_LOGIN, WORK_SCHEMA, SCHEMA_ROLE, DATABASE));
+            .formatted(
+                WORKER_LOGIN, READER_LOGIN, WORK_SCHEMA, SCHEMA_ROLE, DATABASE, MONITOR_LOGIN));
   }
 
   private String formatProvider() {

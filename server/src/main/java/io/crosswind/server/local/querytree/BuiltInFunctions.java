@@ -7,6 +7,7 @@ import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.CommandResult;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Decides which of PostgreSQL's functions analysts may call. */
@@ -25,6 +26,10 @@ public final class BuiltInFunctions {
   private static final Pattern REFUSED_STABLE_NAMES =
       Pattern.compile(
           "(table|schema|database)_to_xml\\w*|pg_prepared_statement|pg_cursor|isn_weak");
+
+  /** These stay revoked, but pass the analysis, after which their calls are replaced. */
+  public static final Set<String> SIGNAL_NAMES =
+      Set.of("pg_cancel_backend", "pg_terminate_backend");
 
   private final LocalServer server;
   private final Map<Long, String> refusedNamesByOid = new HashMap<>();
@@ -62,7 +67,7 @@ public final class BuiltInFunctions {
 
   public void checkAllowed(long functionOid) {
     String name = refusedNamesByOid.get(functionOid);
-    if (name != null) {
+    if (name != null && !SIGNAL_NAMES.contains(name)) {
       throw new QueryException(
           SqlState.FEATURE_NOT_SUPPORTED,
           ("function %s is not supported: it has side effects, or reads files, session state or"

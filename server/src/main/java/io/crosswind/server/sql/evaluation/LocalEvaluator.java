@@ -31,8 +31,10 @@ import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryRequest;
+import io.crosswind.server.query.SessionSignal;
 import io.crosswind.server.sql.parameter.SessionParameters;
 import io.crosswind.server.sql.systemcatalog.CatalogRewriter;
+import io.crosswind.server.sql.systemcatalog.MonitorRewriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -102,6 +105,7 @@ public final class LocalEvaluator {
       QueryRequest request,
       List<String> tableDefinitions,
       long maxMillis,
+      Consumer<List<SessionSignal>> signalSender,
       CancellationToken cancellation) {
     SourceCasts.checkNodeQuery(request.query().relation(), request.query().catalog());
     boolean readsCatalog = CatalogRewriter.mayReadCatalog(request.query());
@@ -116,6 +120,7 @@ public final class LocalEvaluator {
           query.withRelation(
               ClockBinder.bindQuery(query.relation(), allocator, clock), allocator.getNextId());
     }
+    boolean needsMonitorLogin = readsCatalog && MonitorRewriter.needsMonitorLogin(query);
     Spool spool = spoolFactory.createSpool(request.user());
     Command command =
         Command.of(query.printDirectSql(), request.parameterValues().toArray(String[]::new))
@@ -134,8 +139,10 @@ public final class LocalEvaluator {
             STATEMENT_TIMEOUT,
             cancellation,
             token ->
-                database.executeDirect(
-                    command, parameters, tableDefinitions, context, request.user(), token));
+                needsMonitorLogin
+                    ? executeAsMonitor(command, parameters, signalSender, token)
+                    : database.executeDirect(
+                        command, parameters, tableDefinitions, context, request.user(), token));
         spool.finish();
       } catch (RuntimeException failure) {
         spool.fail(QueryError.fromThrowable(failure));
@@ -152,6 +159,33 @@ public final class LocalEvaluator {
         });
   }
 
+  private CommandResult executeAsMonitor(
+      Command command,
+      Map<String, String> parameters,
+      Consumer<List<SessionSignal>> signalSender,
+      CancellationToken cancellation) {
+    List<Command> commands = new ArrayList<>(List.of(Command.of("BEGIN")));
+    commands.addAll(LocalSettings.createReadOnlyPipeline(parameters, command));
+    commands.add(Command.of(MonitorRewriter.READ_SIGNALS_SQL));
+    CommandResult result;
+    try {
+      result =
+          database
+              .getServer()
+              .monitorPool
+              .useConnection(
+                  cancellation, connection -> connection.executePipeline(commands, cancellation))
+              .getLast();
+    } catch (QueryException failure) {
+      throw new QueryException(failure.getError().withoutPosition(), failure);
+    }
+    List<SessionSignal> signals = MonitorRewriter.parseSignals(result.getFirstRow().getString(0));
+    if (!signals.isEmpty()) {
+      signalSender.accept(signals);
+    }
+    return result;
+  }
+
   /** Runs a small query that reads no source, and returns each column as an array literal. */
   public List<String> readColumnArrays(QueryRequest request, long maxMillis) {
     List<Batch> batches = new ArrayList<>();
@@ -160,6 +194,7 @@ public final class LocalEvaluator {
             request,
             List.of(),
             Math.min(maxMillis, CATALOG_TIMEOUT_MILLIS),
+            _ -> {},
             new CancellationToken())) {
       rows.transferRows(
           Long.MAX_VALUE,

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,9 @@ public record SessionParameters(Map<String, String> values, Map<String, String> 
   public static final String NOTICES = "crosswind.notices";
   public static final String SKIP_UNREACHABLE = "crosswind.skip_unreachable_partitions";
   public static final String MAX_STALENESS = "crosswind.max_staleness_ms";
+  public static final String BACKEND_PID = "crosswind.backend_pid";
+  public static final String ROLE = "role";
+  public static final String NO_ROLE = "none";
   public static final String DISABLED_REWRITES = "crosswind.disabled_rewrites";
   public static final String RANDOM_PLAN_SEED = "crosswind.random_plan_seed";
   public static final String FORCE_SWITCHES = "crosswind.force_switches";
@@ -75,7 +79,8 @@ public record SessionParameters(Map<String, String> values, Map<String, String> 
             .put("integer_datetimes", "on")
             .put("standard_conforming_strings", "on")
             .put("is_superuser", "off")
-            .put("role", "none")
+            .put(ROLE, NO_ROLE)
+            .put(BACKEND_PID, "0")
             .put("session_authorization", userName)
             .put("transaction_isolation", "read committed")
             .put("default_transaction_isolation", "read committed")
@@ -176,6 +181,10 @@ public record SessionParameters(Map<String, String> values, Map<String, String> 
     String unit = timeout.replaceFirst("\\d+", "");
     long count = Long.parseLong(timeout, 0, timeout.length() - unit.length(), 10);
     return count * Objects.requireNonNull(MILLIS_BY_UNIT.get(unit));
+  }
+
+  public Optional<String> findRole() {
+    return Optional.ofNullable(values.get(ROLE)).filter(role -> !role.equals(NO_ROLE));
   }
 
   public long getMaxStalenessMillis() {

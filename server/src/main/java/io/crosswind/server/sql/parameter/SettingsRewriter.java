@@ -18,8 +18,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * Makes {@code current_setting} and {@code pg_settings} return a session's values. The private
- * PostgreSQL's connections are shared, and have only those that affect evaluation.
+ * Makes {@code current_setting}, {@code pg_backend_pid} and {@code pg_settings} return a session's
+ * values. The private PostgreSQL's connections are shared, and have only those that affect
+ * evaluation.
  */
 public final class SettingsRewriter {
   private static final ValueType JSON = ValueType.of("json");
@@ -28,7 +29,8 @@ public final class SettingsRewriter {
 
   static boolean readsSettings(AnalyzedQuery query) {
     return Relations.containsScalar(
-        query.relation(), node -> isSettingCall(node) || isSettingsView(node));
+        query.relation(),
+        node -> isSettingCall(node) || isSettingsView(node) || isProcessIdCall(node));
   }
 
   /** {@code parameters} are the values as SHOW prints them, by lower-case name. */
@@ -40,7 +42,13 @@ public final class SettingsRewriter {
     new TreeMap<>(parameters).forEach(object::put);
     var values = new Constant(object.toString(), JSON);
     return query.withRelation(
-        Relations.rewriteScalars(query.relation(), node -> rewriteNode(node, values)));
+        Relations.rewriteScalars(
+            query.relation(),
+            node ->
+                isProcessIdCall(node)
+                    ? new Constant(
+                        parameters.getOrDefault(SessionParameters.BACKEND_PID, "0"), node.type())
+                    : rewriteNode(node, values)));
   }
 
   private static Scalar rewriteNode(Scalar node, Constant values) {
@@ -68,6 +76,10 @@ public final class SettingsRewriter {
 
   private static boolean isSettingCall(Scalar node) {
     return node instanceof Call call && call.routine().name().equals("current_setting");
+  }
+
+  private static boolean isProcessIdCall(Scalar node) {
+    return node instanceof Call call && call.routine().name().equals("pg_backend_pid");
   }
 
   private static boolean isSettingsView(Scalar node) {

@@ -30,6 +30,7 @@ import io.crosswind.server.sql.parameter.SessionParameters;
 import io.crosswind.server.sql.parser.StatementParser;
 import io.crosswind.server.sql.policy.UserPolicies;
 import io.crosswind.server.sql.systemcatalog.CatalogRewriter;
+import io.crosswind.server.sql.systemcatalog.MonitorRewriter;
 import io.crosswind.server.sql.systemcatalog.SystemTables;
 import io.crosswind.server.sql.temporary.TemporaryTables;
 import io.crosswind.server.sql.view.ViewCatalog;
@@ -283,6 +284,7 @@ public final class QueryDispatcher {
               ? temporaryTables.listDefinitions("CREATE TABLE %s ()"::formatted)
               : List.of(),
           config.get().limits().queryTimeoutMs(),
+          signals -> requests.signalSessions(client, signals),
           cancellation);
     }
     RunningQuery running =
@@ -325,6 +327,11 @@ public final class QueryDispatcher {
   List<String> explainQuery(
       Client client, QueryRequest request, boolean isAnalyze, CancellationToken cancellation) {
     QueryRequest authorized = requests.authorizeRequest(client, request);
+    if (isAnalyze && MonitorRewriter.needsMonitorLogin(authorized.query())) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "EXPLAIN ANALYZE cannot run a query that reads the query history or signals a session");
+    }
     if (!isAnalyze) {
       recordQuery("explain", client, request.query(), "");
     }

@@ -28,6 +28,7 @@ import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.RequestBuilder;
 import io.crosswind.server.query.RestoredCatalog;
+import io.crosswind.server.query.SessionSignal;
 import io.crosswind.server.query.ViewDefinition;
 import io.crosswind.server.security.AccessControl;
 import io.crosswind.server.security.Client;
@@ -39,12 +40,14 @@ import io.crosswind.server.sql.parser.Statement;
 import io.crosswind.server.sql.policy.PolicyRewriter;
 import io.crosswind.server.sql.policy.UserPolicies;
 import io.crosswind.server.sql.systemcatalog.CatalogRewriter;
+import io.crosswind.server.sql.systemcatalog.MonitorRewriter;
 import io.crosswind.server.sql.systemcatalog.SystemTables;
 import io.crosswind.server.sql.view.ViewCatalog;
 import io.crosswind.server.telemetry.ClusterStatus;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -107,11 +110,25 @@ public final class RequestFactory implements RequestBuilder {
     this.accessControl = accessControl;
     evaluator = new LocalEvaluator(database, spoolFactory);
     systemTables =
-        new SystemTables(user -> listReports(user, MAX_LISTED_QUERY_COUNT), clusterStatus);
+        new SystemTables(
+            user -> listReports(user, MAX_LISTED_QUERY_COUNT),
+            clusterStatus,
+            user -> services.awaitHistory(user.isAdmin() ? null : user.getOwnerKey()),
+            user -> services.listSessions(user.toSessionViewer()));
   }
 
   LocalEvaluator getEvaluator() {
     return evaluator;
+  }
+
+  void signalSessions(Client client, List<SessionSignal> signals) {
+    for (SessionSignal signal : signals) {
+      accessControl.recordEvent(
+          signal.isTermination() ? "terminate_session" : "cancel_session",
+          client,
+          Map.of("pid", Integer.toString(signal.processId())));
+    }
+    services.signalSessions(accessControl.getUser(client).toSessionViewer(), signals);
   }
 
   List<QueryReport> listReports(User user, long maxCount) {
@@ -388,6 +405,11 @@ public final class RequestFactory implements RequestBuilder {
           "the query has %d parameters, got %d values"
               .formatted(query.parameterTypeOids().size(), analyzed.parameterValues().size()));
     }
+    if (MonitorRewriter.sendsSignals(query)) {
+      // A takeover would repeat the signals.
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED, "only a SQL client can signal a session");
+    }
     QueryRequest request = authorizeRequest(client, analyzed);
     return query.tables().isEmpty()
             && !query.columns().isEmpty()
@@ -449,7 +471,7 @@ public final class RequestFactory implements RequestBuilder {
     if (request.origin().context().isTableInput()) {
       rewritten = OutputSettings.rewriteForStorage(rewritten, request.origin().settings());
     }
-    rewriter.checkSourceTables(query);
+    rewriter.checkSourceTables(rewritten);
     return new QueryRequest(request.origin(), rewritten, request.parameterValues());
   }
 

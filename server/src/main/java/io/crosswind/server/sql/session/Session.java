@@ -59,12 +59,16 @@ public final class Session implements AutoCloseable {
   public Session(
       QueryDispatcher dispatcher,
       Client client,
+      int processId,
       List<Map.Entry<String, String>> startupParameters,
       Consumer<Notice> notices) {
     this.dispatcher = dispatcher;
     role = new SessionRole(dispatcher.getAccessControl(), client);
     objects = new SessionObjects(dispatcher.createMemoryAccount(client));
-    SessionParameters initialParameters = dispatcher.createParameters(client, startupParameters);
+    SessionParameters initialParameters =
+        dispatcher
+            .createParameters(client, startupParameters)
+            .withValue(SessionParameters.BACKEND_PID, Integer.toString(processId));
 
     viewWriter = () -> dispatcher.createViewWriter(role.resolveClient(getParameters()), notices);
     transaction =

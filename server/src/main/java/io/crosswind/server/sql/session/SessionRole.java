@@ -11,8 +11,8 @@ import io.crosswind.server.sql.parameter.SessionParameters;
  * @param login the client that has logged in
  */
 record SessionRole(AccessControl accessControl, Client login) {
-  static final String PARAMETER = "role";
-  private static final String NONE = "none";
+  static final String PARAMETER = SessionParameters.ROLE;
+  private static final String NONE = SessionParameters.NO_ROLE;
 
   /** Returns whether this class validates the parameter {@code name}, which is otherwise fixed. */
   boolean handlesParameter(String name) {

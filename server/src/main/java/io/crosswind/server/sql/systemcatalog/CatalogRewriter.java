@@ -81,6 +81,7 @@ public final class CatalogRewriter {
 
   private final User user;
   private final SystemTables systemTables;
+  private final MonitorRewriter monitor;
 
   /** By system table, so that all its references see the same rows. */
   private final Map<String, Constant> systemRows = new HashMap<>();
@@ -90,6 +91,7 @@ public final class CatalogRewriter {
   public CatalogRewriter(User user, SystemTables systemTables) {
     this.user = user;
     this.systemTables = systemTables;
+    monitor = new MonitorRewriter(user, systemTables);
   }
 
   /** Returns whether the query may depend on the role that it runs under. */
@@ -117,9 +119,21 @@ public final class CatalogRewriter {
   }
 
   /**
-   * Throws SQLSTATE 0A000 if {@code query}, which has been rewritten, needs both a role and stages.
+   * Throws SQLSTATE 0A000 if {@code query}, which has been rewritten, needs two of a role, stages
+   * and the login for monitoring.
    */
   public void checkSourceTables(AnalyzedQuery query) {
+    if (mayReadCatalog(query)
+        && MonitorRewriter.needsMonitorLogin(query)
+        && (dependsOnRole || !query.tables().isEmpty())) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a query that reads the query history or signals a session cannot also read source tables or a catalog that depends on grants; store its rows in a temporary table first");
+    }
+    if (!query.views().isEmpty() && MonitorRewriter.sendsSignals(query)) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED, "a query that reads a view cannot signal a session");
+    }
     if (dependsOnRole && !query.tables().isEmpty()) {
       throw new QueryException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -152,6 +166,9 @@ public final class CatalogRewriter {
     if (node instanceof Call call && SIZE_FUNCTION.matcher(call.routine().name()).matches()) {
       return rewriteSizeCall(call);
     }
+    if (node instanceof Call call && MonitorRewriter.isSignal(call.routine())) {
+      return monitor.rewriteSignal(call);
+    }
     return SystemRelations.findName(node).map(name -> rewriteReference(node, name)).orElse(node);
   }
 
@@ -177,11 +194,17 @@ public final class CatalogRewriter {
     dependsOnRole |= name.startsWith("information_schema.");
     if (name.startsWith(SYSTEM_SCHEMA_PREFIX)) {
       String table = name.substring(SYSTEM_SCHEMA_PREFIX.length());
+      if (table.equals(SystemTables.QUERY_HISTORY) || table.equals(SystemTables.SOURCE_USAGE)) {
+        return monitor.rewriteHistory(table);
+      }
       Constant rows =
           systemRows.computeIfAbsent(
               table, _ -> new Constant(systemTables.formatRows(table, user), ValueType.of("json")));
       return createTemplate(
           "json_to_recordset(", rows, ") r(" + SystemTables.getColumns(table) + ")");
+    }
+    if (name.equals("pg_catalog.pg_stat_activity")) {
+      return monitor.rewriteActivity();
     }
     if (name.equals("pg_catalog.pg_database")) {
       return createTemplate("", reference, " WHERE datname = current_database()");

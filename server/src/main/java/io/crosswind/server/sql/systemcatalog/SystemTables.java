@@ -5,24 +5,34 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crosswind.server.history.HistoryTables;
 import io.crosswind.server.query.QueryReport;
+import io.crosswind.server.query.SessionReport;
 import io.crosswind.server.security.User;
 import io.crosswind.server.telemetry.ClusterStatus;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** The tables of schema {@code crosswind}. They are empty; a query gets their rows as JSON. */
+/**
+ * The tables of schema {@code crosswind}. They are empty; a query gets their rows as JSON, or from
+ * {@link HistoryTables}.
+ */
 public final class SystemTables {
+  static final String QUERY_HISTORY = "query_history";
+  static final String SOURCE_USAGE = "source_usage";
+
   private static final Map<String, String> COLUMNS_BY_TABLE =
       Map.of(
           "queries",
-          "id text, user_name text, state text, node text, attempt integer,"
-              + " submitted_at timestamptz, estimated_ms bigint, actual_ms bigint,"
-              + " row_count bigint, plan_switches integer, sqlstate text, error_message text,"
-              + " sql text, source_ms bigint",
+          HistoryTables.QUERY_COLUMNS,
+          QUERY_HISTORY,
+          HistoryTables.QUERY_COLUMNS,
+          SOURCE_USAGE,
+          HistoryTables.USAGE_COLUMNS,
           "sources",
           "name text, source text, region text, gateway text, is_reachable boolean,"
               + " slowdown float8, running integer, queued integer, age_ms bigint",
@@ -32,11 +42,22 @@ public final class SystemTables {
 
   private final Function<User, List<QueryReport>> reports;
   private final Supplier<ClusterStatus> clusterStatus;
+  private final Function<User, Instant> history;
+  private final Function<User, List<SessionReport>> sessions;
 
+  /**
+   * {@code history} updates the history tables, and returns the time before which rows have
+   * expired.
+   */
   public SystemTables(
-      Function<User, List<QueryReport>> reports, Supplier<ClusterStatus> clusterStatus) {
+      Function<User, List<QueryReport>> reports,
+      Supplier<ClusterStatus> clusterStatus,
+      Function<User, Instant> history,
+      Function<User, List<SessionReport>> sessions) {
     this.reports = reports;
     this.clusterStatus = clusterStatus;
+    this.history = history;
+    this.sessions = sessions;
   }
 
   /** Returns the script that creates the empty tables, which give names and types. */
@@ -53,6 +74,14 @@ public final class SystemTables {
   /** Returns the column definitions of the objects of {@link #formatRows}. */
   static String getColumns(String table) {
     return requireNonNull(COLUMNS_BY_TABLE.get(table));
+  }
+
+  Instant awaitHistory(User user) {
+    return history.apply(user);
+  }
+
+  List<SessionReport> listSessions(User user) {
+    return sessions.apply(user);
   }
 
   String formatRows(String table, User user) {

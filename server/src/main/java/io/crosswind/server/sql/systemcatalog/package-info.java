@@ -3,7 +3,7 @@
  *
  * <p>Thread safety: a rewriter is confined to the thread of its query.
  *
- * <p>Dependencies: {@code analysis}, {@code query}, {@code security}, {@code telemetry} and the
- * planner.
+ * <p>Dependencies: {@code analysis}, {@code history}, {@code local}, {@code query}, {@code
+ * security}, {@code telemetry} and the planner.
  */
 package io.crosswind.server.sql.systemcatalog;

@@ -16,6 +16,7 @@ import io.crosswind.server.sql.policy.UserPolicies;
 import io.crosswind.server.sql.systemcatalog.CatalogRewriter;
 import io.crosswind.server.sql.systemcatalog.SystemTables;
 import io.crosswind.server.telemetry.ClusterStatus;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,7 +46,11 @@ public final class SchemaChecker {
         new ArrayList<>(database.listMissingRelations().stream().map(QueryError::message).toList());
     var settings = SessionSettings.createDefault(config.postgres().timeZone());
     var systemTables =
-        new SystemTables(_ -> List.of(), () -> new ClusterStatus(List.of(), List.of(), List.of()));
+        new SystemTables(
+            _ -> List.of(),
+            () -> new ClusterStatus(List.of(), List.of(), List.of()),
+            _ -> Instant.EPOCH,
+            _ -> List.of());
     for (String name : views.keySet()) {
       try {
         AnalyzedQuery query =

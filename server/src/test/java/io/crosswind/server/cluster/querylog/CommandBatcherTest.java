@@ -86,7 +86,9 @@ class CommandBatcherTest {
                     0,
                     true,
                     null,
-                    null))
+                    null,
+                    0,
+                    1))
             .toList();
     var report =
         new QueryReport(

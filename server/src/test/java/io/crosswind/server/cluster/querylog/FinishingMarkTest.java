@@ -106,6 +106,23 @@ class FinishingMarkTest {
     assertThat(getQuery().hasPendingStatistics()).isFalse();
   }
 
+  @Test
+  void buffersQueryOnceAfterItsStatisticsAreLost() throws IOException {
+    saveStreamedQuery(FinishingMark.SET);
+    executeCommands(
+        Command.Finish.create(
+            createReport("q", "n0", 1, QueryState.SUCCEEDED), List.of(), null, true));
+
+    for (int minute = 1; minute <= 3; minute++) {
+      state.executeCommand(new Command.AdvanceClock(minute * 60_000L, 3_600_000));
+      state.finishEntry(7, minute);
+    }
+
+    assertThat(state.getFinishedQueries().takeRuns().getFirst().queries())
+        .extracting(FinishedQueryBuffer.FinishedQuery::logIndex)
+        .containsExactly(2L);
+  }
+
   private static Command.Finish createFinish(QueryState finalState) {
     return Command.Finish.create(createReport("q", "n0", 1, finalState), List.of());
   }

@@ -67,7 +67,7 @@ class StageExecutionTest {
             .getFirst()
             .getFirst();
     Path databaseDirectory =
-        Path.of("/proc/%d/cwd/base".formatted(database.getProcessHandle().pid()), databaseOid);
+        Path.of("/proc/%d/cwd/base".formatted(database.getServer().getHandle().pid()), databaseOid);
     Files.setPosixFilePermissions(databaseDirectory, PosixFilePermissions.fromString("r-x------"));
     try {
       assertThatThrownBy(() -> executeStage("SELECT count(*) FROM @0 t", inputs, rows))
@@ -184,8 +184,8 @@ class StageExecutionTest {
     }
     String sql = "SELECT * FROM v, s.u WHERE e = 'b'";
     assertThat(database.analyzeQuery(sql, List.of(), SETTINGS, "ann").tables()).hasSize(2);
-    database.getProcessHandle().children().forEach(ProcessHandle::destroyForcibly);
-    database.getProcessHandle().destroyForcibly();
+    database.getServer().getHandle().children().forEach(ProcessHandle::destroyForcibly);
+    database.getServer().getHandle().destroyForcibly();
     assertThat(database.analyzeQuery(sql, List.of(), SETTINGS, "ann").tables()).hasSize(2);
     assertThat(executeStage("SELECT 'b'::s.e", List.of())).containsExactly(List.of("b"));
 

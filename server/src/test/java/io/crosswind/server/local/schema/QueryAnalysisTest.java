@@ -125,7 +125,7 @@ class QueryAnalysisTest {
           0A000 | select 1 order by (select pg_read_file('PG_VERSION'))
           0A000 | select set_config('role', 'none', false)
           0A000 | select pg_advisory_lock(1), lo_creat(1)
-          0A000 | select pg_terminate_backend(0)
+          0A000 | select pg_reload_conf()
           0A000 | select ctid from orders
           """)
   void refusesAllButReadOnlySelect(String sqlState, String sql) {

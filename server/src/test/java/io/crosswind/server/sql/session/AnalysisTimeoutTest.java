@@ -118,6 +118,7 @@ class AnalysisTimeoutTest {
     return new Session(
         dispatcher,
         accessControl.createClient("ana", "sql", "127.0.0.1"),
+        /* processId= */ 1,
         List.of(Map.entry("statement_timeout", "500")),
         _ -> {});
   }

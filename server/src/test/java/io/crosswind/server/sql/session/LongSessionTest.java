@@ -124,7 +124,11 @@ class LongSessionTest {
   private static void killPrivatePostgres(Connection connection) throws SQLException {
     ProcessHandle backend =
         ProcessHandle.of(
-                Long.parseLong(queryRows(connection, "SELECT pg_backend_pid()").getFirst()))
+                Long.parseLong(
+                    queryRows(
+                            connection,
+                            "SELECT pid FROM pg_locks WHERE relation = 'pg_locks'::regclass")
+                        .getFirst()))
             .orElseThrow();
     ProcessHandle server = backend.parent().orElseThrow();
     backend.destroyForcibly();

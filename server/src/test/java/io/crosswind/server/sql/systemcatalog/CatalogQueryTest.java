@@ -70,9 +70,7 @@ class CatalogQueryTest {
                   "SELECT has_table_privilege('orders' || pg_sleep(3)::text, 'SELECT') FROM pg_am LIMIT 1"));
       Thread.startVirtualThread(listing);
       while (!listing.isDone()
-          && queryRows(
-                  writer,
-                  "SELECT FROM pg_locks WHERE relation = 'pg_am'::regclass AND pid <> pg_backend_pid()")
+          && queryRows(writer, "SELECT FROM pg_locks WHERE relation = 'pg_am'::regclass")
               .isEmpty()) {
         Thread.sleep(10);
       }

@@ -1,0 +1,178 @@
+package io.crosswind.server.history;
+
+import com.google.common.base.Joiner;
+import io.crosswind.server.batch.Batch;
+import io.crosswind.server.batch.BatchBuilder;
+import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.local.LocalDatabase;
+import io.crosswind.server.local.executor.CopyEncoder;
+import io.crosswind.server.local.process.LocalServer;
+import io.crosswind.server.postgres.Command;
+import io.crosswind.server.postgres.PostgresConnection;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Mirrors the store in two tables of the private PostgreSQL. Only {@link LocalServer#MONITOR_LOGIN}
+ * may read them. They are never analyzed, because {@code pg_stats} would show that login other
+ * users' values. Confined to one thread.
+ */
+public final class HistoryTables {
+  public static final String QUERY_TABLE = "pg_crosswind_history.queries";
+  public static final String USAGE_TABLE = "pg_crosswind_history.usage";
+
+  public static final String QUERY_COLUMNS =
+      "id text, user_name text, state text, node text, attempt integer,"
+          + " submitted_at timestamptz, estimated_ms bigint, actual_ms bigint,"
+          + " row_count bigint, plan_switches integer, sqlstate text, error_message text,"
+          + " sql text, source_ms bigint";
+  public static final String USAGE_COLUMNS =
+      "query_id text, user_name text, submitted_at timestamptz, source text, server text,"
+          + " source_ms float8, row_count bigint, bytes bigint";
+
+  /** No setup statement, so that a query fails if the server has restarted since the update. */
+  private static final String DEFINITIONS =
+      """
+      SET LOCAL allow_system_table_mods = on;
+      CREATE SCHEMA IF NOT EXISTS pg_crosswind_history;
+      DROP TABLE IF EXISTS %1$s, %3$s;
+      CREATE UNLOGGED TABLE %1$s (segment bigint, owner_key text, %2$s) WITH (autovacuum_enabled = off);
+      CREATE UNLOGGED TABLE %3$s (segment bigint, owner_key text, has_hidden_rows boolean, %4$s) WITH (autovacuum_enabled = off);
+      GRANT USAGE ON SCHEMA pg_crosswind_history TO %5$s;
+      GRANT SELECT ON %1$s, %3$s TO %5$s\
+      """
+          .formatted(
+              QUERY_TABLE, QUERY_COLUMNS, USAGE_TABLE, USAGE_COLUMNS, LocalServer.MONITOR_LOGIN);
+
+  private static final List<String> TABLES = List.of(QUERY_TABLE, USAGE_TABLE);
+
+  private final HistoryStore store;
+  private final LocalDatabase database;
+
+  /** By segment, the offset of the last block that {@code loadedServer} has. */
+  private final Map<Long, Long> loadedOffsets = new HashMap<>();
+
+  /** Null while the content of the tables is unknown. */
+  private @Nullable LocalServer loadedServer;
+
+  HistoryTables(HistoryStore store, LocalDatabase database) {
+    this.store = store;
+    this.database = database;
+  }
+
+  /** Returns false if a block was damaged, so that the tables lack it. */
+  boolean updateTables() {
+    LocalServer server = database.getServer();
+    boolean isKnown = server.equals(loadedServer);
+    loadedServer = null;
+    boolean isComplete =
+        server.lookupPool.useConnection(
+            new CancellationToken(),
+            connection -> {
+              if (!isKnown) {
+                connection.executeScript(DEFINITIONS);
+                loadedOffsets.clear();
+              }
+              return applyChanges(connection, store.listLocations());
+            });
+    loadedServer = server;
+    return isComplete;
+  }
+
+  private boolean applyChanges(
+      PostgresConnection connection, List<HistorySegment.Location> locations) {
+    Set<Long> deletedNumbers = new HashSet<>(loadedOffsets.keySet());
+    locations.forEach(location -> deletedNumbers.remove(location.segment().number));
+    if (!deletedNumbers.isEmpty()) {
+      for (String table : TABLES) {
+        connection.execute(
+            "DELETE FROM %s WHERE segment IN (%s)"
+                .formatted(table, Joiner.on(", ").join(deletedNumbers)));
+        connection.execute("VACUUM " + table);
+      }
+      loadedOffsets.keySet().removeAll(deletedNumbers);
+    }
+    boolean isComplete = true;
+    for (HistorySegment.Location location : locations) {
+      long number = location.segment().number;
+      if (location.offset() > loadedOffsets.getOrDefault(number, 0L)) {
+        Optional<HistoryBlock> block = store.readBlock(location);
+        block.ifPresent(present -> copyEntries(connection, number, present.decodeEntries()));
+        isComplete &= block.isPresent();
+        loadedOffsets.put(number, location.offset());
+      }
+    }
+    return isComplete;
+  }
+
+  private static void copyEntries(
+      PostgresConnection connection, long segment, List<HistoryEntry> entries) {
+    List<List<@Nullable String>> queryRows = new ArrayList<>();
+    List<List<@Nullable String>> usageRows = new ArrayList<>();
+    for (HistoryEntry entry : entries) {
+      String submittedAt = Instant.ofEpochMilli(entry.submittedEpochMs()).toString();
+      queryRows.add(
+          formatRow(
+              segment,
+              entry.ownerKey(),
+              entry.id(),
+              entry.userName(),
+              entry.state(),
+              entry.node(),
+              entry.attempt(),
+              submittedAt,
+              entry.estimatedMs(),
+              entry.actualMs(),
+              entry.rowCount(),
+              entry.planSwitchCount(),
+              entry.sqlState(),
+              entry.errorMessage(),
+              entry.sql(),
+              entry.sourceMs()));
+      for (HistoryEntry.Usage usage : entry.usage()) {
+        usageRows.add(
+            formatRow(
+                segment,
+                entry.ownerKey(),
+                entry.hasHiddenRows(),
+                entry.id(),
+                entry.userName(),
+                submittedAt,
+                usage.source(),
+                usage.server(),
+                usage.sourceMs(),
+                usage.rowCount(),
+                usage.byteCount()));
+      }
+    }
+    if (!entries.isEmpty()) {
+      connection.executePipeline(
+          List.of(
+              createCopyCommand(QUERY_TABLE, queryRows),
+              createCopyCommand(USAGE_TABLE, usageRows)));
+    }
+  }
+
+  /** PostgreSQL's text cannot hold the character 0. */
+  private static List<@Nullable String> formatRow(@Nullable Object... values) {
+    List<@Nullable String> texts = new ArrayList<>();
+    for (Object value : values) {
+      texts.add(value == null ? null : value.toString().replace('\0', '\uFFFD'));
+    }
+    return texts;
+  }
+
+  private static Command createCopyCommand(String table, List<List<@Nullable String>> rows) {
+    List<Batch> batches =
+        rows.isEmpty() ? List.of() : BatchBuilder.createBatches(rows.getFirst().size(), rows);
+    return Command.of("COPY " + table + " FROM STDIN")
+        .withCopyInput(writer -> batches.forEach(new CopyEncoder(writer)::writeBatch));
+  }
+}

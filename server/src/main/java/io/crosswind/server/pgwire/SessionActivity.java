@@ -1,0 +1,101 @@
+package io.crosswind.server.pgwire;
+
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.activity.SessionRegistry;
+import io.crosswind.server.query.SessionReport;
+import io.crosswind.server.security.User;
+import io.crosswind.server.sql.session.Session;
+import java.time.Instant;
+
+/** One session in the registry. Only the session's thread changes its state. */
+final class SessionActivity implements SessionRegistry.LocalSession {
+  /** PostgreSQL's default {@code track_activity_query_size}. */
+  private static final int MAX_SQL_LENGTH = 1024;
+
+  private static final QueryError TERMINATION =
+      QueryError.of(SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+
+  private final Session session;
+  private final MessageQueue messages;
+  private final SessionReport login;
+  private volatile SessionReport.Activity activity;
+
+  SessionActivity(
+      Session session,
+      MessageQueue messages,
+      int processId,
+      String node,
+      User user,
+      String address) {
+    this.session = session;
+    this.messages = messages;
+    Instant now = Instant.now();
+    activity = new SessionReport.Activity("idle", now, getApplicationName(), null, "", null);
+    login =
+        new SessionReport(processId, node, user.name(), user.getOwnerKey(), address, now, activity);
+  }
+
+  void startStatement(String sql) {
+    int length = Math.min(sql.length(), MAX_SQL_LENGTH);
+    boolean splitsPair = length < sql.length() && Character.isLowSurrogate(sql.charAt(length));
+    Instant now = Instant.now();
+    activity =
+        new SessionReport.Activity(
+            "active",
+            now,
+            getApplicationName(),
+            session.getParameters().findRole().orElse(null),
+            sql.substring(0, splitsPair ? length - 1 : length),
+            now);
+  }
+
+  void finishRequest() {
+    SessionReport.Activity last = activity;
+    String state =
+        switch (session.getStatus()) {
+          case IDLE -> "idle";
+          case IN_BLOCK -> "idle in transaction";
+          case FAILED -> "idle in transaction (aborted)";
+        };
+    activity =
+        new SessionReport.Activity(
+            state,
+            Instant.now(),
+            getApplicationName(),
+            last.role(),
+            last.sql(),
+            last.statementTime());
+  }
+
+  @Override
+  public SessionReport getReport() {
+    return new SessionReport(
+        login.processId(),
+        login.node(),
+        login.userName(),
+        login.ownerKey(),
+        login.address(),
+        login.loginTime(),
+        activity);
+  }
+
+  @Override
+  public void cancelStatement() {
+    session.cancelRequest();
+  }
+
+  @Override
+  public void terminate() {
+    endSession(TERMINATION);
+  }
+
+  void endSession(QueryError reason) {
+    session.cancelAllRequests(reason);
+    messages.endWithError(reason);
+  }
+
+  private String getApplicationName() {
+    return session.getParameters().values().getOrDefault("application_name", "");
+  }
+}
