@@ -8,6 +8,16 @@ import java.util.List;
 
 /** The SQL and the abilities of one kind of source. */
 public interface Dialect {
+  /** What a statement does with the values of an input. */
+  enum ParameterUse {
+    /** It compares a column with each of them for equality. */
+    KEYS,
+    /** It takes them as the bounds of ranges. */
+    BOUNDS,
+    /** It reads them as the rows of a relation. */
+    ROWS
+  }
+
   /**
    * Returns one SELECT for {@code source}. A relation without columns prints one dummy column.
    *
@@ -29,6 +39,15 @@ public interface Dialect {
   /** Applies {@link #canEvaluate} to the keys, calls and expressions of this operator alone. */
   boolean canEvaluateOperator(Relation operator, String source);
 
-  /** Returns whether an array parameter can take any value of {@code type} to {@code source}. */
-  boolean canSendValues(ValueType type, String source);
+  /** Returns whether a parameter can take any value of {@code type} to {@code source}. */
+  boolean canSendValues(ValueType type, ParameterUse use, String source);
+
+  /** Returns whether {@code source} can evaluate a subtree again for each row of another. */
+  boolean canCorrelate(String source);
+
+  /**
+   * Returns whether the values that the query reads from {@code source} arrive in the text that the
+   * session's portable settings prescribe, given that the source has the session's time zone rules.
+   */
+  boolean printsSessionText(String source);
 }

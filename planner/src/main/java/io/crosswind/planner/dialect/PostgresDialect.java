@@ -127,8 +127,18 @@ public final class PostgresDialect implements Dialect {
   }
 
   @Override
-  public boolean canSendValues(ValueType type, String source) {
+  public boolean canSendValues(ValueType type, ParameterUse use, String source) {
     return meetsAll(new Portability(settings).addParameter(type), source);
+  }
+
+  @Override
+  public boolean canCorrelate(String source) {
+    return true;
+  }
+
+  @Override
+  public boolean printsSessionText(String source) {
+    return true;
   }
 
   /** A source checks a domain's constraints, which the NULL of an outer join need not satisfy. */

@@ -22,6 +22,7 @@ import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.cardinality.Estimate;
 import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.dataflow.FragmentInput;
+import io.crosswind.planner.dialect.Dialect.ParameterUse;
 import io.crosswind.planner.locality.Location;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.transfer.KeyFilterPushdown;
@@ -77,6 +78,7 @@ final class DomainJoin {
     Location location = findLocation().orElse(null);
     if (location == null
         || outerVariables.isEmpty()
+        || !query.canCorrelate(location.sources())
         || !query.isEnabled(Rewrite.SEMI_JOIN_REDUCTION)
         || !outer.columns().containsAll(outerVariables)
         || Relations.isVolatile(relation)
@@ -84,7 +86,8 @@ final class DomainJoin {
         || !outerVariables.stream()
             .map(Variable::type)
             .allMatch(type ->
-                Types.hasIdentityEquality(type) && query.canSendValues(type, location.sources()))) {
+                Types.hasIdentityEquality(type)
+                    && query.canSendValues(type, ParameterUse.ROWS, location.sources()))) {
       return Chooser.INVALID;
     }
     Estimate estimate = estimateRows(location);

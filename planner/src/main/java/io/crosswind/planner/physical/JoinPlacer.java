@@ -26,6 +26,7 @@ import io.crosswind.planner.dataflow.Placement;
 import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.dataflow.Task;
 import io.crosswind.planner.dataflow.Timeline;
+import io.crosswind.planner.dialect.Dialect.ParameterUse;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.transfer.KeyFilter;
@@ -230,7 +231,8 @@ final class JoinPlacer {
     if (!right.columns().stream()
         .allMatch(column ->
             !Types.isArray(column.type())
-                && query.canSendValues(column.type(), statement.listSources()))) {
+                && query.canSendValues(
+                    column.type(), ParameterUse.ROWS, statement.listSources()))) {
       return null;
     }
     Fragment joined =

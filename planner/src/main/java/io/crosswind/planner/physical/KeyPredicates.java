@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.crosswind.planner.algebra.AggregateCall;
 import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.FallibleVariables;
+import io.crosswind.planner.algebra.InputArrays;
 import io.crosswind.planner.algebra.Leakproofness;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
@@ -20,7 +21,6 @@ import io.crosswind.planner.algebra.Scalar.Comparison;
 import io.crosswind.planner.algebra.Scalar.InputArray;
 import io.crosswind.planner.algebra.Scalar.NullTest;
 import io.crosswind.planner.algebra.Scalar.Or;
-import io.crosswind.planner.algebra.Scalar.Template;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
@@ -30,6 +30,7 @@ import io.crosswind.planner.dataflow.Dataflow;
 import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.dataflow.FragmentInput;
 import io.crosswind.planner.dataflow.Routing;
+import io.crosswind.planner.dialect.Dialect.ParameterUse;
 import io.crosswind.planner.locality.Location;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.transfer.JoinGraph;
@@ -110,7 +111,10 @@ final class KeyPredicates {
     if (relation instanceof Scan || (relation instanceof Filter(Scan _, var _))) {
       return filters.isEmpty() ? relation : filterScan(relation, filters);
     }
-    Relation lateral = relation instanceof Join join ? correlateJoin(join, filters) : null;
+    Relation lateral =
+        relation instanceof Join join && builder.query.canCorrelate(location.sources())
+            ? correlateJoin(join, filters)
+            : null;
     if (lateral != null) {
       return lateral;
     }
@@ -194,7 +198,9 @@ final class KeyPredicates {
           keys.stream()
               .filter(each ->
                   !each.keepsNulls()
-                      && source.countValues(each.key()).distinctCount() > MAX_SEPARATE_KEY_COUNT)
+                      && source.countValues(each.key()).distinctCount() > MAX_SEPARATE_KEY_COUNT
+                      && builder.query.canSendValues(
+                          each.key().type(), ParameterUse.ROWS, location.sources()))
               .toList();
       if (composite.size() > 1 || composite.stream().anyMatch(each -> isUnhashable(scan, each))) {
         keys.removeAll(composite);
@@ -237,13 +243,8 @@ final class KeyPredicates {
     if (!filter.keepsNulls()) {
       return match;
     }
-    var hasNullKey =
-        new Template(
-            List.of("(pg_catalog.array_position(", ", NULL) IS NOT NULL)"),
-            List.of(keys),
-            List.of(),
-            Types.BOOLEAN);
-    return new Or(List.of(match, new NullTest(filter.target(), true), hasNullKey));
+    return new Or(
+        List.of(match, new NullTest(filter.target(), true), InputArrays.createNullSearch(keys)));
   }
 
   private Join createSemiJoin(Relation scan, Dataset source, List<KeyFilter> filters) {
@@ -291,12 +292,9 @@ final class KeyPredicates {
       List<Scalar> comparisons = new ArrayList<>();
       for (int index = 0; index < bounds.size(); index++) {
         ValueType type = calls.get(index).variable().type();
-        var value =
-            new Template(
-                List.of("(", ")[" + subscript + "]"),
-                List.of(new InputArray(fragmentInput.id(), index, Types.arrayOf(type))),
-                List.of(),
-                type);
+        Scalar value =
+            InputArrays.createElement(
+                new InputArray(fragmentInput.id(), index, Types.arrayOf(type)), subscript);
         comparisons.add(
             new Comparison(bounds.get(index).comparator(), bounds.get(index).target(), value));
       }

@@ -58,12 +58,13 @@ public final class LogicalQuery implements Capabilities {
   public LogicalQuery(PlanningRequest request) {
     this.request = request;
     allocator = new VariableAllocator(request.nextVariableId());
+    Relation normalized = Normalizer.normalize(request, allocator);
     dialect = new PostgresDialect(request);
     javaSupport = new JavaSupport(request.settings(), request.catalog().locale());
     locator = new Locator(request.catalog(), dialect, this::isPushdownEnabled);
     estimator = new RelationEstimator(request.catalog());
     localityRewriter = new LocalityRewriter(locator, estimator, allocator, allowsEarlyErrors());
-    Relation normalized = Normalizer.normalize(request, allocator);
+
     for (Scan scan : Relations.listScans(normalized)) {
       locator.findLocation(scan).ifPresent(location -> sources.addAll(location.sources()));
     }
@@ -72,6 +73,7 @@ public final class LogicalQuery implements Capabilities {
     allowsNodeStages =
         !request.options().disabledRewrites().contains(Rewrite.ALL)
             && settings.equals(settings.toPortable())
+            && sources.stream().allMatch(dialect::printsSessionText)
             && (!hasTimestampsWithZone(normalized)
                 || request.timeZones().agreeOn(List.copyOf(sources), settings.timeZone()));
     Rule splitting = Rule.of("SplitDisjunctions", new DisjunctionSplitter(this)::splitDisjunctions);
@@ -156,8 +158,12 @@ public final class LogicalQuery implements Capabilities {
     return derive(relation, "free", () -> Relations.listFreeVariables(relation));
   }
 
-  boolean canSendValues(ValueType type, List<String> targetSources) {
-    return targetSources.stream().allMatch(source -> dialect.canSendValues(type, source));
+  boolean canSendValues(ValueType type, Dialect.ParameterUse use, List<String> targetSources) {
+    return targetSources.stream().allMatch(source -> dialect.canSendValues(type, use, source));
+  }
+
+  boolean canCorrelate(List<String> targetSources) {
+    return targetSources.stream().allMatch(dialect::canCorrelate);
   }
 
   @Override

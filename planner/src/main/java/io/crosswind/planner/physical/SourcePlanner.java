@@ -22,6 +22,7 @@ import io.crosswind.planner.dataflow.PartitionSelection;
 import io.crosswind.planner.dataflow.Placement;
 import io.crosswind.planner.dataflow.Task;
 import io.crosswind.planner.dataflow.Timeline;
+import io.crosswind.planner.dialect.Dialect.ParameterUse;
 import io.crosswind.planner.locality.Location;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.request.Rewrite;
@@ -238,7 +239,8 @@ final class SourcePlanner {
       boolean hasRange =
           query.allowsNodeStages()
               && KeyPredicates.hasExtremes(filter.key().type())
-              && keepsKeyOrder(filter);
+              && keepsKeyOrder(filter)
+              && query.canSendValues(filter.key().type(), ParameterUse.BOUNDS, sources);
       ValueCounts keys = filter.source().countValues(filter.key());
       if (!filter.isEquality()) {
         if (hasRange) {
@@ -276,7 +278,7 @@ final class SourcePlanner {
     return (key instanceof Variable || (query.allowsNodeStages() && query.canEvaluateEarly(key)))
         && query.canEvaluateEarly(filter.target())
         && !Types.isArray(key.type())
-        && query.canSendValues(key.type(), sources)
+        && query.canSendValues(key.type(), ParameterUse.KEYS, sources)
         && sources.stream().allMatch(source -> query.dialect.canEvaluate(condition, source));
   }
 

@@ -1,9 +1,10 @@
 package io.crosswind.planner.schema;
 
 import java.util.Map;
+import java.util.Objects;
 
 /**
- * The libraries and settings of a PostgreSQL server on which results and plans depend.
+ * The libraries and settings of a server on which results and plans depend.
  *
  * @param libcVersion the version of the C library's collations; empty if it has none
  * @param icuVersion the version of ICU's root collation; empty if the server lacks ICU
@@ -20,6 +21,28 @@ public record ServerEnvironment(
     String icuVersion,
     Map<String, String> extensionSchemas,
     boolean hasDefaultSettings,
-    long hashMemoryBytes) {
+    long hashMemoryBytes,
+    SqlDialect dialect) {
   public static final ServerEnvironment UNKNOWN = new ServerEnvironment("", "", Map.of(), true, 0);
+
+  /** A stored environment may lack {@code dialect}. */
+  public ServerEnvironment {
+    dialect = Objects.requireNonNullElse(dialect, SqlDialect.POSTGRESQL);
+  }
+
+  /** Creates the environment of a PostgreSQL server. */
+  public ServerEnvironment(
+      String libcVersion,
+      String icuVersion,
+      Map<String, String> extensionSchemas,
+      boolean hasDefaultSettings,
+      long hashMemoryBytes) {
+    this(
+        libcVersion,
+        icuVersion,
+        extensionSchemas,
+        hasDefaultSettings,
+        hashMemoryBytes,
+        SqlDialect.POSTGRESQL);
+  }
 }

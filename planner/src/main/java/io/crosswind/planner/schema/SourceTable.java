@@ -112,7 +112,7 @@ public record SourceTable(
                       + " AS "
                       + quoteIdentifier(comparisonColumn)));
     }
-    String filter = mapping.guard() == null ? "" : " WHERE " + mapping.guard();
+    String filter = mapping.guard() == null ? "" : " WHERE " + mapping.guard().sql();
     return "(SELECT "
         + targets
         + " FROM "
@@ -171,7 +171,8 @@ public record SourceTable(
         definitionHash,
         allVisibleFraction,
         traits,
-        new TableMapping(expressions, mapping.widenedIntegers(), mapping.guard()),
+        new TableMapping(
+            expressions, mapping.widenedIntegers(), mapping.guard(), mapping.origins()),
         comments,
         needsPlanHints);
   }

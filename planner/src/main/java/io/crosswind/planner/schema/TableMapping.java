@@ -1,18 +1,36 @@
 package io.crosswind.planner.schema;
 
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How the stored rows of a source table become those of a logical table. All SQL is the source's,
+ * How the stored rows of a source table become those of a logical table. All SQL is PostgreSQL's,
  * over the stored table's unqualified columns.
  *
  * @param expressions by logical column; a column that is stored under its name and type is absent
  * @param widenedIntegers by logical column, the stored column of a narrower integer type
- * @param guard a condition that is true for a row with a declared partition value, and raises an
- *     error for any other row; null if a constraint proves the values or none are declared
+ * @param guard null if a constraint proves the partition's values or none are declared
+ * @param origins what each of {@code expressions} computes, unless it is the configuration's own
  */
 public record TableMapping(
-    Map<String, String> expressions, Map<String, String> widenedIntegers, @Nullable String guard) {
-  public static final TableMapping IDENTITY = new TableMapping(Map.of(), Map.of(), null);
+    Map<String, String> expressions,
+    Map<String, String> widenedIntegers,
+    @Nullable Guard guard,
+    Map<String, Origin> origins) {
+  public static final TableMapping IDENTITY = new TableMapping(Map.of(), Map.of(), null, Map.of());
+
+  /**
+   * Holds the logical {@code column} to its declared {@code values}.
+   *
+   * @param sql a condition that is true for a row with a declared value, and raises {@code message}
+   *     for any other row
+   */
+  public record Guard(String sql, String column, List<String> values, String message) {}
+
+  /**
+   * A stored column, possibly widened; a lost column, which raises {@code lossMessage}; or NULL if
+   * both components are.
+   */
+  public record Origin(@Nullable String storedName, @Nullable String lossMessage) {}
 }

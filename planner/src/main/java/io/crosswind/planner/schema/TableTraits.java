@@ -1,5 +1,7 @@
 package io.crosswind.planner.schema;
 
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param isPartitioned whether it is a partitioned table, of which {@code ONLY} reads no row
  * @param clockDefinition the source's SELECT that replaces a view which calls {@code now()}; null
  *     if there is none or {@code readsClock}. See {@link QueryClock}.
+ * @param nativeColumns by the stored column's name in the catalog; empty at a PostgreSQL source
  */
 public record TableTraits(
     boolean isView,
@@ -30,10 +33,23 @@ public record TableTraits(
     boolean readsForeignTable,
     boolean isInheritanceParent,
     boolean isPartitioned,
-    @Nullable String clockDefinition) {
+    @Nullable String clockDefinition,
+    Map<String, NativeColumn> nativeColumns) {
   /** A table or materialized view whose rows are stored in the source. */
   public static final TableTraits STORED =
-      new TableTraits(false, true, false, false, false, false, false, null);
+      new TableTraits(false, true, false, false, false, false, false, null, Map.of());
+
+  /** Stored traits may lack {@code nativeColumns}. */
+  public TableTraits {
+    nativeColumns = Objects.requireNonNullElse(nativeColumns, Map.of());
+  }
+
+  /** Returns the traits of a stored table at a source whose types are not PostgreSQL's. */
+  public static TableTraits ofNativeTable(
+      boolean isDeterministic, Map<String, NativeColumn> columns) {
+    return new TableTraits(
+        false, isDeterministic, false, false, false, false, false, null, columns);
+  }
 
   /** Returns the traits of a table that is read under the source role's settings. */
   public TableTraits withRoleSettings() {
@@ -45,7 +61,8 @@ public record TableTraits(
         readsForeignTable,
         isInheritanceParent,
         isPartitioned,
-        clockDefinition);
+        clockDefinition,
+        nativeColumns);
   }
 
   /** A null {@code definition} leaves the view with the clock of its statement. */
@@ -58,6 +75,7 @@ public record TableTraits(
         readsForeignTable,
         isInheritanceParent,
         isPartitioned,
-        definition);
+        definition,
+        nativeColumns);
   }
 }

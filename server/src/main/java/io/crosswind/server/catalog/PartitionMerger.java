@@ -12,6 +12,7 @@ import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.SqlText;
+import io.crosswind.planner.schema.TableMapping;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.planner.schema.ValueType;
@@ -174,7 +175,7 @@ final class PartitionMerger {
     if (check.isEmpty() && !declaration.expressions().isEmpty()) {
       undescribedSources.add(source);
     }
-    String guard = null;
+    TableMapping.Guard guard = null;
     if (check.isPresent() && check.get().isProven()) {
       provenValues.put(
           source,
@@ -183,7 +184,7 @@ final class PartitionMerger {
         && declaration.valueExpression() != null
         && !partition.values().isEmpty()) {
       guard =
-          PartitionGuard.formatGuard(
+          PartitionGuard.createGuard(
               config.name(), column, declaration.valueExpression(), partition.values());
     }
     Map<String, ValueType> expressionTypes =

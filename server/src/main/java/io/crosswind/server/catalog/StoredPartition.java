@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 record StoredPartition(
     SourceTable stored,
     Map<String, Field> fields,
-    @Nullable String guard,
+    TableMapping.@Nullable Guard guard,
     Map<String, String> lossMessages) {
   /**
    * One column at the source.
@@ -48,7 +48,7 @@ record StoredPartition(
       SourceTable stored,
       Map<String, String> columns,
       Map<String, ValueType> expressionTypes,
-      @Nullable String guard,
+      TableMapping.@Nullable Guard guard,
       TypeMerger.SourceTypes types) {
     Map<String, Field> fields = new LinkedHashMap<>();
     Map<String, String> renamed = new LinkedHashMap<>();
@@ -129,6 +129,7 @@ record StoredPartition(
   SourceTable createTable(List<Column> logicalColumns, TypeWidening widening) {
     Map<String, String> expressions = new LinkedHashMap<>();
     Map<String, String> widenedIntegers = new LinkedHashMap<>();
+    Map<String, TableMapping.Origin> origins = new LinkedHashMap<>();
     Map<String, String> logicalNames = new HashMap<>();
     Map<String, ColumnStatistics> statistics = new HashMap<>();
     Map<String, String> comments =
@@ -136,6 +137,9 @@ record StoredPartition(
     for (Column column : logicalColumns) {
       Field field = fields.get(column.name());
       String lossMessage = lossMessages.get(column.name());
+      if (field == null) {
+        origins.put(column.name(), new TableMapping.Origin(null, lossMessage));
+      }
       if (field == null && lossMessage != null) {
         expressions.put(
             column.name(),
@@ -155,6 +159,9 @@ record StoredPartition(
       }
       String storedName = field.storedName();
       if (storedName != null) {
+        if (expressions.containsKey(column.name())) {
+          origins.put(column.name(), new TableMapping.Origin(storedName, null));
+        }
         logicalNames.putIfAbsent(storedName, column.name());
         statistics.compute(column.name(), (_, _) -> stored.columnStatistics().get(storedName));
         comments.compute(column.name(), (_, _) -> stored.comments().get(storedName));
@@ -190,7 +197,7 @@ record StoredPartition(
         stored.traits(),
         expressions.isEmpty() && guard == null
             ? TableMapping.IDENTITY
-            : new TableMapping(expressions, widenedIntegers, guard),
+            : new TableMapping(expressions, widenedIntegers, guard, origins),
         comments,
         stored.needsPlanHints());
   }

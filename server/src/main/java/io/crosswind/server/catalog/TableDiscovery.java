@@ -271,7 +271,7 @@ public final class TableDiscovery {
                 table.definitionHash(),
                 0,
                 table.traits(),
-                new TableMapping(expressions, Map.of(), null),
+                new TableMapping(expressions, Map.of(), null, Map.of()),
                 Map.of(),
                 false))
         .toList();

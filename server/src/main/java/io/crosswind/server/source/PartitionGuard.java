@@ -7,6 +7,7 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.SqlText;
+import io.crosswind.planner.schema.TableMapping;
 import io.crosswind.planner.schema.TableName;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
@@ -60,15 +61,17 @@ public final class PartitionGuard {
   }
 
   /** Returns a {@link TableMapping#guard}. IS NOT NULL leaves the source's estimates unchanged. */
-  public static String formatGuard(
+  public static TableMapping.Guard createGuard(
       String logicalTable, String column, String expression, List<String> values) {
     String message =
         "table \"%s\" has a row whose \"%s\" is not among the partition's declared values"
             .formatted(logicalTable, column);
-    return "CASE WHEN %s THEN true ELSE %s END IS NOT NULL"
-        .formatted(
-            formatRowCondition(expression, values),
-            formatFailure(VALUE_MARKER, message, expression));
+    String sql =
+        "CASE WHEN %s THEN true ELSE %s END IS NOT NULL"
+            .formatted(
+                formatRowCondition(expression, values),
+                formatFailure(VALUE_MARKER, message, expression));
+    return new TableMapping.Guard(sql, column, values, message);
   }
 
   /**

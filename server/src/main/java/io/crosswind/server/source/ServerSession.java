@@ -70,9 +70,10 @@ public interface ServerSession extends AutoCloseable {
 
   /**
    * Waits for a connection to occupy, and returns a snapshot that is taken on it after {@code
-   * notBeforeNanos}. The caller must hold no slot.
+   * notBeforeNanos}. The caller must hold no slot. {@code firstStatement} will run in it.
    */
-  Snapshot reserveSnapshot(long notBeforeNanos, CancellationToken cancellation);
+  Snapshot reserveSnapshot(
+      long notBeforeNanos, SourceStatement firstStatement, CancellationToken cancellation);
 
   /** Like {@link #reserveSnapshot}, but returns empty unless connections are to spare. */
   Optional<Snapshot> tryReserveSnapshot();

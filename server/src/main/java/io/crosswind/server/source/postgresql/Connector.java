@@ -2,7 +2,6 @@ package io.crosswind.server.source.postgresql;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.net.InetAddresses;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -15,10 +14,7 @@ import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.ConnectionOptions;
 import io.crosswind.server.postgres.Endpoint;
 import io.crosswind.server.postgres.PostgresConnection;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
+import io.crosswind.server.source.LoginSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,7 +62,6 @@ record Connector(
 
   private static final String DISCONNECT_CHECK_PARAMETER = "client_connection_check_interval";
   private static final String DIVISION_BY_ZERO_STATE = "22012";
-  private static final int MAX_PASSWORD_FILE_BYTE_COUNT = 1 << 16;
   private static final String SILENCE_MILLIS = Long.toString(SILENCE_TIMEOUT.toMillis());
 
   /** How a session operates. {@link RoleSettings} has the parameters that affect answers. */
@@ -222,18 +217,7 @@ record Connector(
   private PostgresConnection logIn(Map<String, String> parameters) {
     SourceUrl url = server.url();
     String rootCertificate = url.sslRootCert();
-    if ("system".equals(rootCertificate) && chooseTlsMode() != Endpoint.TlsMode.VERIFY_FULL) {
-      throw new QueryException(
-          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-          "sslrootcert=system requires sslmode=verify-full, got " + url.sslMode());
-    }
-    // Without a host name check, the JDK's trust store would accept any public certificate.
-    if (rootCertificate == null && chooseTlsMode() == Endpoint.TlsMode.VERIFY_CA) {
-      throw new QueryException(
-          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-          "sslmode=verify-ca requires sslrootcert=FILE; name the server's certificate authority, or"
-              + " use sslmode=verify-full");
-    }
+    String sslMode = LoginSettings.chooseSslMode(url, security);
     var authentication =
         new AuthenticationPolicy(
             ChannelBinding.valueOf(url.channelBinding().toUpperCase(Locale.ROOT)),
@@ -242,7 +226,7 @@ record Connector(
         new Endpoint.Tcp(
             getHost().name(),
             getHost().port(),
-            chooseTlsMode(),
+            Endpoint.TlsMode.valueOf(sslMode.toUpperCase(Locale.ROOT).replace('-', '_')),
             rootCertificate == null || rootCertificate.equals("system")
                 ? null
                 : Path.of(rootCertificate),
@@ -251,62 +235,15 @@ record Connector(
                 : new Endpoint.ClientCertificate(Path.of(url.sslCert()), Path.of(url.sslKey())));
     return PostgresConnection.open(
         new ConnectionOptions(
-            endpoint, url.database(), url.user(), readPassword(), parameters, authentication));
+            endpoint,
+            url.database(),
+            url.user(),
+            LoginSettings.readPassword(server, environment),
+            parameters,
+            authentication));
   }
 
   private SourceUrl.Host getHost() {
     return server.url().hosts().getFirst();
-  }
-
-  private Endpoint.TlsMode chooseTlsMode() {
-    String mode = server.url().sslMode();
-    if (mode != null) {
-      return Endpoint.TlsMode.valueOf(mode.toUpperCase(Locale.ROOT).replace('-', '_'));
-    }
-    String host = getHost().name();
-    boolean isLoopback =
-        host.equalsIgnoreCase("localhost")
-            || (InetAddresses.isInetAddress(host)
-                && InetAddresses.forString(host).isLoopbackAddress());
-    boolean needsNoVerification =
-        (security.isInsecure() || isLoopback) && server.url().sslRootCert() == null;
-    return needsNoVerification ? Endpoint.TlsMode.PREFER : Endpoint.TlsMode.VERIFY_FULL;
-  }
-
-  private @Nullable String readPassword() {
-    if (server.passwordFile() != null) {
-      return readPasswordFile(server.passwordFile());
-    }
-    String variable = server.passwordEnv();
-    if (variable == null) {
-      return null;
-    }
-    String password = environment.apply(variable);
-    if (password == null) {
-      throw new QueryException(
-          SqlState.INVALID_PASSWORD,
-          "the environment variable %s (password_env) is not set".formatted(variable));
-    }
-    return password;
-  }
-
-  /** Reads the file for each connection, so that a new password needs no restart. */
-  private static String readPasswordFile(Path file) {
-    List<String> lines;
-    try (InputStream input = Files.newInputStream(file)) {
-      String text =
-          new String(input.readNBytes(MAX_PASSWORD_FILE_BYTE_COUNT), StandardCharsets.UTF_8);
-      lines = text.replace("\uFEFF", "").lines().filter(line -> !line.isBlank()).toList();
-    } catch (IOException failure) {
-      throw new QueryException(
-          SqlState.INVALID_PASSWORD,
-          "cannot read password_file %s: %s".formatted(file, failure.getClass().getSimpleName()));
-    }
-    if (lines.size() != 1 || lines.getFirst().indexOf('\0') >= 0) {
-      throw new QueryException(
-          SqlState.INVALID_PASSWORD,
-          "password_file %s must have exactly one line of UTF-8 text".formatted(file));
-    }
-    return lines.getFirst();
   }
 }

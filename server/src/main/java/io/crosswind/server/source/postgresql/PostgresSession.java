@@ -168,7 +168,8 @@ final class PostgresSession implements ServerSession {
   }
 
   @Override
-  public Snapshot reserveSnapshot(long notBeforeNanos, CancellationToken cancellation) {
+  public Snapshot reserveSnapshot(
+      long notBeforeNanos, SourceStatement firstStatement, CancellationToken cancellation) {
     return new PostgresSnapshot(
         this, exporters, heldTransactions.acquireTransaction(notBeforeNanos, cancellation));
   }
