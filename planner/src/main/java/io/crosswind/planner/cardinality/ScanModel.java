@@ -127,7 +127,7 @@ final class ScanModel {
     for (KeyRestriction restriction : KeyRestriction.listRestrictions(filters, statistics)) {
       rowQuantities.add(quantities.getRowsPerKey(restriction));
       // The correction is one of the odds, so that all keys of a domain still match all rows.
-      double assumed = Math.min(1, restriction.selectivity());
+      double assumed = Math.min(1, restriction.selectivity() / computeCommonSpan(restriction));
       double matching = assumed * corrections.getFactor(rowQuantities.getLast());
       double selectivity = matching / (matching + 1 - assumed);
       // The columns of one source are a composite key, whose parts are rarely independent.
@@ -210,6 +210,18 @@ final class ScanModel {
                     : accessPaths.classifyIndexUse(path, conditions),
                 rows,
                 prices));
+  }
+
+  /**
+   * Returns the larger of two ranges of the table's pages: that of the keys, and that of the filter
+   * on another column. Both select the same period, so the smaller lies within the larger.
+   */
+  private double computeCommonSpan(KeyRestriction restriction) {
+    return statistics
+        .findOrigin(restriction.target())
+        .filter(origin -> origin.keptFraction() == 1)
+        .map(origin -> Math.max(origin.spanFraction(), restriction.spanFraction()))
+        .orElse(1.0);
   }
 
   /** Such conditions hold in one evaluation, and say nothing of a variable's values in all. */

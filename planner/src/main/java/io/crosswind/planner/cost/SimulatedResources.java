@@ -39,6 +39,7 @@ final class SimulatedResources {
   private final Map<Site, SharedResource> scanDevices = new HashMap<>();
   private final Map<Site, SharedResource> scanCores = new HashMap<>();
   private double imposedDelaySeconds;
+  private double lossRiskSeconds;
 
   SimulatedResources(ClusterCostModel model, ExecutionProgress progress, EventQueue events) {
     this.model = model;
@@ -124,7 +125,7 @@ final class SimulatedResources {
   }
 
   double getImposedDelaySeconds() {
-    return imposedDelaySeconds;
+    return imposedDelaySeconds + lossRiskSeconds;
   }
 
   private SimulatedFlow createFlow(
@@ -136,8 +137,12 @@ final class SimulatedResources {
     SharedResource pipe = pipes.computeIfAbsent(regions, _ -> createPipe(link));
     imposedDelaySeconds +=
         (LINK_SECOND_PRICE * byteCount + Math.min(byteCount, link.queuedByteCount()))
-                / link.bytesPerSecond()
-            + link.predictLossRiskSeconds(byteCount);
+            / link.bytesPerSecond();
+    // Losses in several flows overlap, so together they cost at most the longest round trip.
+    double riskSeconds = link.predictLossRiskSeconds(byteCount);
+    if (riskSeconds > 0) {
+      lossRiskSeconds += riskSeconds * Math.max(0, 1 - lossRiskSeconds / link.roundTripSeconds());
+    }
     return new SimulatedFlow(
         events,
         pipe,

@@ -39,6 +39,9 @@ final class GroupPlanner {
   /** A step that keeps more than this fraction of its rows is not worth its time. */
   static final double MAX_KEPT_FRACTION = 0.5;
 
+  /** A cheap step that keeps less than this fraction of its rows is always worth its time. */
+  private static final double MAX_CERTAIN_KEPT_FRACTION = 0.01;
+
   private final PlanBuilder builder;
   private final LogicalQuery query;
   private final Dataflow dataflow;
@@ -167,12 +170,15 @@ final class GroupPlanner {
       }
       return reduceAndMove(operator, steps, input, reduction, Destination.COORDINATOR);
     });
+    boolean reducesAtSources = steps != null && isCheaperThanSending(steps, input);
     BitSet uncostedOptions = new BitSet();
     for (Reduction reduction : Reduction.values()) {
       for (Destination destination : Destination.values()) {
         uncostedOptions.set(
             options.size(),
             (reducesJoin && reduction == Reduction.NONE)
+                || (reducesAtSources
+                    && (reduction == Reduction.NONE || reduction == Reduction.IN_EACH_NODE))
                 || !isWorthCosting(operator, steps, input, reduction, destination));
         options.add(() ->
             operator instanceof Window window
@@ -190,6 +196,23 @@ final class GroupPlanner {
             dataflow
                 .getTimeline()
                 .scoreDataset(dataset, outputFraction, input.getSequenceNumber()));
+  }
+
+  /**
+   * Returns whether the sources can aggregate their rows to a few, in about the time that they
+   * would take to send them. Only the time of a statement that unnoticed load has delayed could
+   * then favor a plan without the step.
+   */
+  private boolean isCheaperThanSending(PartialSteps steps, Dataset input) {
+    if (!(steps.partial() instanceof Aggregate aggregate)
+        || !input.isOpenAtSources()
+        || !dataflow.canApplyAtSources(input, aggregate)) {
+      return false;
+    }
+    Estimate rows = input.getEstimate().withCost(Cost.ZERO);
+    Estimate groups = OperatorEstimator.estimatePartial(aggregate, rows, input.countParts());
+    return groups.rowCount() < MAX_CERTAIN_KEPT_FRACTION * rows.rowCount()
+        && groups.cost().getSeconds() < rows.estimateFetchSeconds();
   }
 
   /**

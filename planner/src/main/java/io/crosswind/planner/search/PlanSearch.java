@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.crosswind.planner.cost.CostModel;
+import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.RemainingWork;
 import io.crosswind.planner.cost.SpoolDemand;
 import io.crosswind.planner.cost.WorkFormulas;
@@ -49,11 +50,23 @@ public final class PlanSearch implements PlanSpace {
   /** Bounds the stages of all trials, because a simulation is quadratic in the partitions. */
   private static final int MAX_TRIED_STAGE_COUNT = 1_500;
 
+  /** A tried stage takes about 70 microseconds, so trials add at most 6% to a query's time. */
+  private static final double TRIED_STAGES_PER_SECOND = 800;
+
   /** Trials also end after this many estimates of operators for each second of predicted work. */
   private static final double ESTIMATES_PER_SECOND = 4_000;
 
-  /** A trial must beat the local decision by this factor, which is the noise of the models. */
-  private static final double MIN_GAIN_FACTOR = 1.05;
+  /** A trial must beat the local decision by this fraction of its time: the noise of the models. */
+  private static final double MIN_GAIN_FRACTION = 0.05;
+
+  /**
+   * A plan's work is priced at no more than this many times its duration. Otherwise a query over 60
+   * sources would take twice as long to save 5% of its work.
+   */
+  private static final double MAX_WORK_PRICE_RATIO = 2;
+
+  /** What a stage's ID, dispatch and reports cost the coordinator, which no simulation shows. */
+  private static final double STAGE_SECONDS = 0.0005;
 
   /** Corrected rows change the expected times, which the next round then corrects. */
   private static final int MAX_CORRECTION_ROUND_COUNT = 3;
@@ -236,6 +249,8 @@ public final class PlanSearch implements PlanSpace {
     private final Observations observations;
     private @Nullable Candidate best;
     private double bestObjective = Double.NaN;
+    private double firstSeconds;
+    private double workWeight;
 
     Search(CostModel costModel, ExecutionProgress progress) {
       this.costModel = costModel;
@@ -273,19 +288,11 @@ public final class PlanSearch implements PlanSpace {
       if (candidate.plan().result().equals(best.plan().result())) {
         return false;
       }
-      if (Double.isNaN(bestObjective)) {
-        bestObjective = computeObjective(best.plan());
-      }
-      double objective = computeObjective(candidate.plan());
-      // The work that both plans have is no part of the noise, and may be nearly all of it.
-      Set<Long> bestIds = best.plan().stages().stream().map(Stage::id).collect(Collectors.toSet());
-      double commonSeconds =
-          Timeline.WORK_WEIGHT
-              * sumRemainingWork(
-                  candidate.plan().stages().stream()
-                      .filter(each -> bestIds.contains(each.id()))
-                      .toList());
-      if ((objective - commonSeconds) * MIN_GAIN_FACTOR >= bestObjective - commonSeconds) {
+      priceBestPlan();
+      Prediction prediction = costModel.predictPlan(candidate.plan(), progress);
+      double objective = computeObjective(candidate.plan(), prediction);
+      // Two plans of a query err alike in their work, which may be nearly all of the objective.
+      if (objective + MIN_GAIN_FRACTION * prediction.seconds() >= bestObjective) {
         return false;
       }
       best = candidate;
@@ -293,14 +300,34 @@ public final class PlanSearch implements PlanSpace {
       return true;
     }
 
+    /** The first plan that is compared with another sets the price of work for all. */
+    private void priceBestPlan() {
+      if (Double.isNaN(bestObjective)) {
+        Plan plan = requireNonNull(best).plan();
+        Prediction prediction = costModel.predictPlan(plan, progress);
+        firstSeconds = prediction.seconds();
+        workWeight =
+            Math.min(
+                Timeline.WORK_WEIGHT,
+                MAX_WORK_PRICE_RATIO * firstSeconds / (1e-9 + sumRemainingWork(plan.stages())));
+        bestObjective = computeObjective(plan, prediction);
+      }
+    }
+
     void tryAlternatives(Candidate start) {
       double workSeconds = sumRemainingWork(start.plan().stages());
 
+      if (workSeconds < 2 * SECONDS_PER_TRIAL) {
+        return;
+      }
+      priceBestPlan();
+      double maxStageCount =
+          Math.min(MAX_TRIED_STAGE_COUNT, TRIED_STAGES_PER_SECOND * firstSeconds);
       int trialCount =
           (int)
               Math.min(
                   workSeconds / SECONDS_PER_TRIAL - 1,
-                  Math.min(MAX_TRIAL_COUNT, MAX_TRIED_STAGE_COUNT / start.plan().stages().size()));
+                  Math.min(MAX_TRIAL_COUNT, maxStageCount / start.plan().stages().size()));
       Candidate current = start;
       Set<List<Long>> tried = new HashSet<>();
       double maxEstimateCount =
@@ -367,10 +394,11 @@ public final class PlanSearch implements PlanSpace {
       return seconds;
     }
 
-    private double computeObjective(Plan plan) {
+    private double computeObjective(Plan plan, Prediction prediction) {
       double seconds =
-          costModel.predictPlan(plan, progress).objectiveSeconds()
-              + Timeline.WORK_WEIGHT * sumRemainingWork(plan.stages())
+          prediction.objectiveSeconds()
+              + workWeight * sumRemainingWork(plan.stages())
+              + STAGE_SECONDS * plan.stages().size()
               + SpoolDemand.computePenaltySeconds(costModel, plan);
       return progress.repeatsFinishedWork(plan) || progress.restartsStatement(plan)
           ? seconds + Chooser.UNCOSTED

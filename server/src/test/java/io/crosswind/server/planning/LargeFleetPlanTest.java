@@ -17,14 +17,19 @@ import io.crosswind.planner.dialect.PostgresDialect;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
+import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.search.PlanSpace;
 import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.local.process.LocalOptions;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -145,6 +150,60 @@ class LargeFleetPlanTest {
   }
 
   @Test
+  void joinsAMonthOfAllSourcesOnAllNodesWhileItReadsBothTables() {
+    Plan plan = createPlan(WHOLE_JOIN.formatted("s.order_id = o.id AND " + MONTH));
+    // Each source reads its month in 2.4 s.
+    assertThat(
+            createCostModel(LargeFleet.createCluster())
+                .predictPlan(plan, ExecutionProgress.NOT_STARTED)
+                .seconds())
+        .isLessThan(4.5);
+  }
+
+  @Test
+  void expectsTheKeysOfAPeriodToMatchTheRowsOfThatPeriod() {
+    Plan plan =
+        createPlan(
+            "SELECT o.amount, s.weight FROM orders o JOIN shipments s ON s.order_id = o.id WHERE o.branch = 3 AND s.depot = 9 AND s.ship_date BETWEEN DATE '2022-03-01' AND DATE '2022-04-01' AND "
+                + MONTH);
+    assertThat(plan.stages().getLast().work().expected().rowCount()).isBetween(1e6, 1.5e6);
+  }
+
+  @Test
+  void aggregatesAtTheSourcesAfterARunOfThatStatementWasSlow() {
+    String sql = "SELECT channel, sum(amount) FROM orders WHERE branch < 3 GROUP BY 1";
+    var workModel = new WorkModel();
+    var costModel = new ClusterCostModel("n0", LargeFleet.createCluster().build(), workModel);
+    for (int run = 0; run < 3; run++) {
+      PlanSpace space = createPlanSpace(LargeFleet.OF_20_GB, sql);
+      Plan plan =
+          space.choosePlan(costModel, ExecutionProgress.NOT_STARTED, new SplittableRandom(1));
+      assertThat(listStatements(plan)).allMatch(each -> each.sql().contains("GROUP BY"));
+      Map<Long, ExecutionProgress.DispatchedStage> finished = new HashMap<>();
+      for (Stage stage : plan.stages()) {
+        WorkEstimate.Work work = stage.work().expected();
+        var progress =
+            new StageProgress(
+                StageProgress.State.FINISHED,
+                (long) work.rowCount(),
+                (long) work.byteCount(),
+                0,
+                0,
+                stage.site() instanceof Site.Server ? 300 : work.cpuSeconds(),
+                0);
+        finished.put(stage.id(), new ExecutionProgress.DispatchedStage(stage, progress, List.of()));
+      }
+      space
+          .measureWork(
+              plan,
+              costModel,
+              new ExecutionProgress(finished, Map.of(), Set.of(), Set.of()),
+              () -> 0)
+          .forEach(workModel::recordSample);
+    }
+  }
+
+  @Test
   void estimatesARangeReadAtTheRateOfTheDisk() {
     Plan plan = createPlan("SELECT id, amount FROM orders o WHERE branch = 3 AND " + MONTH);
     double readSeconds =
@@ -241,10 +300,14 @@ class LargeFleetPlanTest {
   }
 
   private static Plan createPlan(LargeFleet fleet, ClusterState.Builder cluster, String sql) {
-    return PlanFixtures.createPlanSpace(
-            database, fleet.createCatalog(), SessionSettings.createDefault("UTC"), sql, Set.of())
+    return createPlanSpace(fleet, sql)
         .choosePlan(
             createCostModel(cluster), ExecutionProgress.NOT_STARTED, new SplittableRandom(1));
+  }
+
+  private static PlanSpace createPlanSpace(LargeFleet fleet, String sql) {
+    return PlanFixtures.createPlanSpace(
+        database, fleet.createCatalog(), SessionSettings.createDefault("UTC"), sql, Set.of());
   }
 
   private static CostModel createCostModel(ClusterState.Builder cluster) {
