@@ -6,14 +6,13 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.cost.RemainingWork;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
-import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.search.PlanSpace;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -138,7 +137,7 @@ public final class Replanner {
     if (pinnedIds == null) {
       candidates.add(planSpace.choosePlan(costModel, progress, random));
     }
-    Set<Long> endingIds = findEndingStages(plan, progress, costModel);
+    Set<Long> endingIds = RemainingWork.findEndingStages(plan, progress, costModel);
     List<Comparison> comparisons =
         candidates.stream()
             .filter(each -> !each.result().equals(plan.result()))
@@ -175,42 +174,5 @@ public final class Replanner {
                 && each.progress().rowCount() == 0
                 && each.stage().site() instanceof Site.Server server
                 && Hedge.findLateSeconds(plan, server, progress, costModel) > 0);
-  }
-
-  /** Returns the running stages that are expected to end before a cancellation would reach them. */
-  private static Set<Long> findEndingStages(
-      Plan plan, ExecutionProgress progress, CostModel costModel) {
-    Set<Long> endingIds = new HashSet<>();
-    for (Stage stage : plan.stages()) {
-      ExecutionProgress.DispatchedStage dispatched = progress.stages().get(stage.id());
-      if (!(stage.site() instanceof Site.Server) || dispatched == null) {
-        continue;
-      }
-      StageProgress reported = dispatched.progress();
-      // Without inputs, a stage that seems not to have started has its reports in transit.
-      boolean isUnreported =
-          stage.inputs().isEmpty()
-              && (reported.state() == StageProgress.State.WAITING
-                  || reported.state() == StageProgress.State.QUEUED);
-      if (!isUnreported && reported.state() != StageProgress.State.RUNNING) {
-        continue;
-      }
-      double roundTripSeconds =
-          2
-              * costModel.predictTransferSeconds(
-                  costModel.getCoordinatorNode(), stage.site().node(), 0);
-      double remainingSeconds =
-          costModel.getLoad(stage.site()).predictSeconds(stage.work().expected())
-              - (isUnreported
-                  ? reported.inputWaitSeconds() + reported.queueSeconds()
-                  : reported.executionSeconds());
-      // A stage that is more overdue was underestimated, or has stalled. An unreported one has also
-      // waited for its assignment, and its reports may queue behind its rows.
-      if (remainingSeconds < roundTripSeconds
-          && -remainingSeconds < (isUnreported ? 4 : 1) * roundTripSeconds) {
-        endingIds.add(stage.id());
-      }
-    }
-    return endingIds;
   }
 }

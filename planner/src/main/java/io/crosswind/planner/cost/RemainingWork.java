@@ -1,12 +1,16 @@
 package io.crosswind.planner.cost;
 
+import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.PageReads;
+import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Estimates what is left of a stage that has started. */
 public final class RemainingWork {
@@ -50,6 +54,43 @@ public final class RemainingWork {
     return serverSeconds <= 0
         ? 0
         : progress.attainedSeconds() * serverSeconds / progress.executionSeconds();
+  }
+
+  /** Returns the running stages that are expected to end before a cancellation would reach them. */
+  public static Set<Long> findEndingStages(
+      Plan plan, ExecutionProgress progress, CostModel costModel) {
+    Set<Long> endingIds = new HashSet<>();
+    for (Stage stage : plan.stages()) {
+      ExecutionProgress.DispatchedStage dispatched = progress.stages().get(stage.id());
+      if (!(stage.site() instanceof Site.Server) || dispatched == null) {
+        continue;
+      }
+      StageProgress reported = dispatched.progress();
+      // Without inputs, a stage that seems not to have started has its reports in transit.
+      boolean isUnreported =
+          stage.inputs().isEmpty()
+              && (reported.state() == StageProgress.State.WAITING
+                  || reported.state() == StageProgress.State.QUEUED);
+      if (!isUnreported && reported.state() != StageProgress.State.RUNNING) {
+        continue;
+      }
+      double roundTripSeconds =
+          2
+              * costModel.predictTransferSeconds(
+                  costModel.getCoordinatorNode(), stage.site().node(), 0);
+      double remainingSeconds =
+          costModel.getLoad(stage.site()).predictSeconds(stage.work().expected())
+              - (isUnreported
+                  ? reported.inputWaitSeconds() + reported.queueSeconds()
+                  : reported.executionSeconds());
+      // A stage that is more overdue was underestimated, or has stalled. An unreported one has also
+      // waited for its assignment, and its reports may queue behind its rows.
+      if (remainingSeconds < roundTripSeconds
+          && -remainingSeconds < (isUnreported ? 4 : 1) * roundTripSeconds) {
+        endingIds.add(stage.id());
+      }
+    }
+    return endingIds;
   }
 
   /** Returns the part of a stage that is known to be done: all of it, its finished chunks, or 0. */

@@ -92,6 +92,7 @@ final class JoinPlacer {
     String coordinator = builder.costModel.getCoordinatorNode();
     String leftNode = left.findMainNode();
     String rightNode = right.findMainNode();
+    boolean keepsInputs = builder.chooser.reopenJoinPlacement(key);
     List<Supplier<@Nullable Dataset>> options =
         List.of(
             () -> gatherInputs(join, left, right, coordinator),
@@ -103,7 +104,7 @@ final class JoinPlacer {
             () -> broadcastRight(join, left, right),
             () -> partitionInputs(key, join, left, right, dataflow.placeOnAllNodes(join)),
             () -> trackMatches(join, left, right),
-            () -> shipRight(join, left, right),
+            () -> keepsInputs ? null : shipRight(join, left, right),
             () -> partitionBySpeed(key, join, left, right));
     boolean isLarge = firstBytes + secondBytes > MAX_GATHERED_BYTES;
     boolean isInOneRegion =

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A normalized query, with what all its physical plans share. Not thread-safe. */
 public final class LogicalQuery implements Capabilities {
@@ -52,17 +53,28 @@ public final class LogicalQuery implements Capabilities {
   private final boolean allowsNodeStages;
   private final IdentityHashMap<Relation, Map<Object, Object>> derivedValues =
       new IdentityHashMap<>();
-  private final Map<Long, Integer> guardFailureCounts = new HashMap<>();
-  private int idCount;
+  private final Map<Long, Integer> guardFailureCounts;
+  private final IdentityHashMap<Relation, Integer> relationIds;
+  private final Relation normalized;
+  private final boolean allowsSourceJoins;
 
   public LogicalQuery(PlanningRequest request) {
+    this(request, null);
+  }
+
+  /** With an {@code original}, creates its {@link #withoutSourceJoins} variant. */
+  private LogicalQuery(PlanningRequest request, @Nullable LogicalQuery original) {
     this.request = request;
-    allocator = new VariableAllocator(request.nextVariableId());
-    Relation normalized = Normalizer.normalize(request, allocator);
+    allowsSourceJoins = original == null;
+    guardFailureCounts = original == null ? new HashMap<>() : original.guardFailureCounts;
+    relationIds = original == null ? new IdentityHashMap<>() : original.relationIds;
+    allocator =
+        original == null ? new VariableAllocator(request.nextVariableId()) : original.allocator;
+    normalized = original == null ? Normalizer.normalize(request, allocator) : original.normalized;
     dialect = new PostgresDialect(request);
     javaSupport = new JavaSupport(request.settings(), request.catalog().locale());
     locator = new Locator(request.catalog(), dialect, this::isPushdownEnabled);
-    estimator = new RelationEstimator(request.catalog());
+    estimator = original == null ? new RelationEstimator(request.catalog()) : original.estimator;
     localityRewriter = new LocalityRewriter(locator, estimator, allocator, allowsEarlyErrors());
 
     for (Scan scan : Relations.listScans(normalized)) {
@@ -83,6 +95,30 @@ public final class LogicalQuery implements Capabilities {
 
   public RelationEstimator getEstimator() {
     return estimator;
+  }
+
+  /** Returns whether a source joins some of its tables, which the nodes could do instead. */
+  public boolean hasSourceJoin() {
+    return allowsNodeStages
+        && derive(
+            root,
+            "source join",
+            () ->
+                Relations.contains(
+                    root,
+                    each ->
+                        each instanceof Join join
+                            && locator.isLocal(join.left())
+                            && locator.isLocal(join.right())
+                            && locator.isLocal(join)));
+  }
+
+  /**
+   * Returns this query with all its joins at the nodes. The two share their corrections, and the
+   * keys of their common subtrees.
+   */
+  public LogicalQuery withoutSourceJoins() {
+    return derive(root, "without source joins", () -> new LogicalQuery(request, this));
   }
 
   public Set<String> listSources() {
@@ -147,7 +183,8 @@ public final class LogicalQuery implements Capabilities {
 
   /** Returns a key that identifies one use of a subtree in all plans. */
   long getKey(Relation relation, String purpose) {
-    return Fingerprints.mix(derive(relation, "id", () -> ++idCount), purpose.hashCode());
+    return Fingerprints.mix(
+        relationIds.computeIfAbsent(relation, _ -> relationIds.size() + 1), purpose.hashCode());
   }
 
   long getShape(Relation relation) {
@@ -182,7 +219,7 @@ public final class LogicalQuery implements Capabilities {
     return switch (operator) {
       case Scan _ -> true;
       case Filter _, Project _ -> isEnabled(Rewrite.FILTER_PUSHDOWN);
-      case Join _ -> isEnabled(Rewrite.JOIN_PUSHDOWN);
+      case Join _ -> allowsSourceJoins && isEnabled(Rewrite.JOIN_PUSHDOWN);
       default -> isEnabled(Rewrite.SUBTREE_PUSHDOWN);
     };
   }

@@ -20,6 +20,7 @@ final class Decisions implements Chooser {
   private static final double MAX_COST_RATIO = 4;
 
   private final Map<Long, Integer> pinnedOptions;
+  private final boolean keepsStatements;
   private final Map<Long, Integer> takenOptions = new HashMap<>();
   private final List<Alternative> alternatives = new ArrayList<>();
 
@@ -29,8 +30,18 @@ final class Decisions implements Chooser {
   /** An option that was not taken; {@code seconds} is the cost of the one that was. */
   record Alternative(long key, int option, double seconds, double costRatio) {}
 
-  Decisions(Map<Long, Integer> pinnedOptions) {
-    this.pinnedOptions = pinnedOptions;
+  /** With {@code keepsStatements}, the pinned options do not apply to the sites of joins. */
+  Decisions(Map<Long, Integer> pinnedOptions, boolean keepsStatements) {
+    this.pinnedOptions = keepsStatements ? new HashMap<>(pinnedOptions) : pinnedOptions;
+    this.keepsStatements = keepsStatements;
+  }
+
+  @Override
+  public boolean reopenJoinPlacement(long key) {
+    if (keepsStatements) {
+      pinnedOptions.remove(key);
+    }
+    return keepsStatements;
   }
 
   @Override

@@ -13,6 +13,8 @@ import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.dataflow.EmittedPlan;
 import io.crosswind.planner.dataflow.Observations;
 import io.crosswind.planner.dataflow.Timeline;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.physical.Chooser;
 import io.crosswind.planner.physical.LogicalQuery;
 import io.crosswind.planner.physical.PlanBuilder;
@@ -30,6 +32,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -77,6 +80,11 @@ public final class PlanSearch implements PlanSpace {
   /** The most plans that are built to find one without a certain statement. */
   private static final int MAX_REPLACEMENT_COUNT = 32;
 
+  /** The decision whether the sources join their own tables, and its option that they do not. */
+  private static final long SOURCE_JOINS_KEY = 0;
+
+  private static final int NO_SOURCE_JOINS = 1;
+
   private final LogicalQuery query;
   private final StatementForms forms;
 
@@ -115,8 +123,14 @@ public final class PlanSearch implements PlanSpace {
       search.offer(search.build(runningOptions, servers));
     }
     reviewed = null;
+    Candidate running = search.best;
     Candidate greedy = search.build(Map.of(), servers);
     search.offer(greedy);
+    if (running != null && search.repeatsWork(greedy.plan())) {
+      search.offer(
+          search.build(
+              new Decisions(runningOptions, /* keepsStatements= */ true), running.servers()));
+    }
     Map<String, Site.Server> betterServers = selector.chooseServersForPlan(greedy.plan());
     if (!betterServers.equals(servers)) {
       greedy = search.build(Map.of(), betterServers);
@@ -126,6 +140,11 @@ public final class PlanSearch implements PlanSpace {
       search.offer(greedy);
     }
     search.tryAlternatives(greedy);
+    if (query.hasSourceJoin() && requireNonNull(search.best).emitted().hasLargeSourceJoin()) {
+      search
+          .tryBuild(Map.of(SOURCE_JOINS_KEY, NO_SOURCE_JOINS), greedy.servers())
+          .ifPresent(search::offer);
+    }
     search.avoidRefutedStatement();
     Candidate best = requireNonNull(search.best);
     runningOptions = best.decisions().getTakenOptions();
@@ -249,6 +268,7 @@ public final class PlanSearch implements PlanSpace {
     private final Observations observations;
     private @Nullable Candidate best;
     private double bestObjective = Double.NaN;
+    private Set<Long> endingIds = Set.of();
     private double firstSeconds;
     private double workWeight;
 
@@ -259,9 +279,31 @@ public final class PlanSearch implements PlanSpace {
     }
 
     Candidate build(Map<Long, Integer> pinnedOptions, Map<String, Site.Server> servers) {
-      var decisions = new Decisions(pinnedOptions);
+      return build(new Decisions(pinnedOptions, /* keepsStatements= */ false), servers);
+    }
+
+    /** Returns empty if {@code pinnedOptions} leave a node an operator that only a source has. */
+    Optional<Candidate> tryBuild(
+        Map<Long, Integer> pinnedOptions, Map<String, Site.Server> servers) {
+      try {
+        return Optional.of(build(pinnedOptions, servers));
+      } catch (QueryException failure) {
+        if (failure.getError().sqlState().equals(SqlState.FEATURE_NOT_SUPPORTED)) {
+          return Optional.empty();
+        }
+        throw failure;
+      }
+    }
+
+    Candidate build(Decisions decisions, Map<String, Site.Server> servers) {
+      LogicalQuery variant =
+          query.hasSourceJoin()
+                  && decisions.chooseOption(SOURCE_JOINS_KEY, new double[] {0, Chooser.UNCOSTED})
+                      == NO_SOURCE_JOINS
+              ? query.withoutSourceJoins()
+              : query;
       EmittedPlan emitted =
-          new PlanBuilder(query, costModel, servers, observations, decisions).buildPlan();
+          new PlanBuilder(variant, costModel, servers, observations, decisions).buildPlan();
       return new Candidate(
           progress.bindPlan(forms.applyForms(emitted, progress)), emitted, decisions, servers);
     }
@@ -283,6 +325,7 @@ public final class PlanSearch implements PlanSpace {
     boolean offer(Candidate candidate) {
       if (best == null) {
         best = candidate;
+        endingIds = RemainingWork.findEndingStages(candidate.plan(), progress, costModel);
         return true;
       }
       if (candidate.plan().result().equals(best.plan().result())) {
@@ -365,7 +408,7 @@ public final class PlanSearch implements PlanSpace {
       return start.decisions().listOtherOptions().stream()
           .limit(
               Math.min(MAX_REPLACEMENT_COUNT, MAX_TRIED_STAGE_COUNT / start.plan().stages().size()))
-          .map(options -> build(options, start.servers()))
+          .flatMap(options -> tryBuild(options, start.servers()).stream())
           .filter(other ->
               other.plan().stages().stream()
                   .noneMatch(stage ->
@@ -400,9 +443,11 @@ public final class PlanSearch implements PlanSpace {
               + workWeight * sumRemainingWork(plan.stages())
               + STAGE_SECONDS * plan.stages().size()
               + SpoolDemand.computePenaltySeconds(costModel, plan);
-      return progress.repeatsFinishedWork(plan) || progress.restartsStatement(plan)
-          ? seconds + Chooser.UNCOSTED
-          : seconds;
+      return repeatsWork(plan) ? seconds + Chooser.UNCOSTED : seconds;
+    }
+
+    boolean repeatsWork(Plan plan) {
+      return progress.repeatsFinishedWork(plan, endingIds) || progress.restartsStatement(plan);
     }
   }
 }

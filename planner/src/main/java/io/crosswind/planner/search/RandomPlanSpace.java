@@ -36,8 +36,13 @@ public final class RandomPlanSpace implements PlanSpace {
                   .toArray();
           return valid[random.nextInt(valid.length)];
         };
+    // Only a switch takes a source's join apart.
+    LogicalQuery variant =
+        !progress.stages().isEmpty() && query.hasSourceJoin() && random.nextInt(4) == 0
+            ? query.withoutSourceJoins()
+            : query;
     return progress.bindPlan(
-        new PlanBuilder(query, costModel, servers, new Observations(progress), chooser)
+        new PlanBuilder(variant, costModel, servers, new Observations(progress), chooser)
             .buildPlan()
             .getPlan());
   }

@@ -87,6 +87,11 @@ final class ParallelStatements implements AutoCloseable {
       public void recordSample(boolean isWaitingForPath) {
         listener.recordSample(isWaitingForPath);
       }
+
+      @Override
+      public void recordLockWait() {
+        listener.recordLockWait();
+      }
     };
   }
 }

@@ -9,6 +9,7 @@ import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.scheduling.ConnectionBudget;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +96,17 @@ public interface ServerSession extends AutoCloseable {
    */
   List<ScannedPartition> listPartitions(
       SourceStatement statement, TableName parent, Function<SourceStatement, List<Batch>> executor);
+
+  /**
+   * Returns the names of the tables that the server would read in full for {@code statement}, or
+   * none if it cannot tell.
+   *
+   * @param executor as for {@link #listPartitions}
+   */
+  default Set<String> listScannedTables(
+      SourceStatement statement, Function<SourceStatement, List<Batch>> executor) {
+    return Set.of();
+  }
 
   ProbeSample probeLoad(int clockReadCount, int paddingByteCount);
 

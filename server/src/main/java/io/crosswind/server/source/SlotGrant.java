@@ -57,7 +57,7 @@ record SlotGrant(
     }
   }
 
-  /** A snapshot calls only these two methods. */
+  /** A snapshot calls only these methods. */
   private StatementListener trackSamples(StatementListener listener) {
     return new StatementListener() {
       @Override
@@ -69,6 +69,11 @@ record SlotGrant(
       public void recordSample(boolean isWaitingForPath) {
         slot.recordSample(isWaitingForPath);
         listener.recordSample(isWaitingForPath);
+      }
+
+      @Override
+      public void recordLockWait() {
+        listener.recordLockWait();
       }
     };
   }

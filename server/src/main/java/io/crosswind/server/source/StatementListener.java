@@ -16,6 +16,9 @@ public interface StatementListener {
    */
   default void recordSample(boolean isWaitingForPath) {}
 
+  /** Called after a {@link #recordSample} at which the statement was waiting for a lock. */
+  default void recordLockWait() {}
+
   /** Called before {@link #markRunning} if the statement runs as one of {@code memberCount}. */
   default void markMerged(int memberCount) {}
 

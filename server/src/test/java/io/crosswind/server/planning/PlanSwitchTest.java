@@ -12,6 +12,7 @@ import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.WorkModel;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.ExecutionProgress.DispatchedStage;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
@@ -219,6 +220,57 @@ class PlanSwitchTest {
     startQuery(LOOKUP_SQL.replace("7", "8"), costModel);
     assertThat(plan.stages())
         .noneMatch(stage -> stage.operation().equals(race.overrun().stage().operation()));
+  }
+
+  @Test
+  void joinsAFinishedScanWhereItsRowsAreWhenTheOtherInputIsSmall() {
+    CostModel costModel = PlanFixtures.createCostModel(30);
+    startQuery(
+        "SELECT u.id, b.amount FROM users u LEFT JOIN bills b ON b.user_id = u.id WHERE u.id % 10000 / 9999 <> 0",
+        costModel);
+    assertThat(plan.stages().getLast().site().getName()).isEqualTo("home");
+    assertThat(plan.stages())
+        .filteredOn(stage -> stage.site() instanceof Site.Server)
+        .allMatch(stage -> stage.inputs().isEmpty());
+    report("crm", createProgress(State.FINISHED, 10, 0.01, 0.01));
+    report("billing", new StageProgress(State.FINISHED, 1_000_000, 100_000_000, 0, 0, 0.3, 0));
+
+    Plan switched = reviewPlan(costModel, 0.4).orElseThrow().plan();
+    assertThat(switched.stages())
+        .filteredOn(stage -> stage.site() instanceof Site.Server)
+        .allMatch(stage -> stages.containsKey(stage.id()));
+    assertThat(switched.stages()).anyMatch(stage -> stage.site().getName().equals("far"));
+  }
+
+  @Test
+  void racesAJoinAtItsSourceAgainstTheSameJoinAtANode() {
+    CostModel costModel = PlanFixtures.createCostModel(1);
+    startQuery("SELECT count(*) FROM users u JOIN tokens t ON t.owner = u.team", costModel);
+    assertThat(countJoiningStatements(plan)).isOne();
+    report("crm", createProgress(State.RUNNING, 0, 100, 100));
+
+    assertThat(listRaces(costModel, false))
+        .anyMatch(race -> countJoiningStatements(race.rival()) == 0);
+  }
+
+  @Test
+  void movesAJoinFromItsSourceOnceItHasMultipliedItsRows() {
+    CostModel costModel = PlanFixtures.createCostModel(1);
+    startQuery(
+        "SELECT s.price, n.score FROM sales s JOIN notes n ON n.topic = s.item AND n.shop = s.shop WHERE s.shop = 'far1' AND s.price = 5 AND n.score = 7",
+        costModel);
+    assertThat(countJoiningStatements(plan)).isOne();
+    report("far1", createProgress(State.RUNNING, 10_000_000, 3, 3));
+
+    assertThat(countJoiningStatements(reviewPlan(costModel, 3).orElseThrow().plan())).isZero();
+  }
+
+  private static long countJoiningStatements(Plan plan) {
+    return plan.stages().stream()
+        .filter(stage ->
+            stage.operation() instanceof Operation.SourceSql
+                && stage.work().expected().pageReads().size() > 1)
+        .count();
   }
 
   /** Starts a query whose keys have arrived at the replica. */

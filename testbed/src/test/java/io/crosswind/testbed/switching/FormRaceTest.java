@@ -114,6 +114,67 @@ class FormRaceTest {
     }
   }
 
+  /** The search is expected to take long enough that the gateway first asks for the plan. */
+  @Test
+  void longSearchNeverStartsAsAScan() throws Exception {
+    try (Fleet fleet =
+        Fleet.start(
+            FleetSpec.builder(List.of(new SourceSpec("shop", "us-east")))
+                .setLogDirectory(Path.of("target", "plan-check"))
+                .build())) {
+      fleet
+          .getServer("shop")
+          .executeSql(
+              """
+              CREATE TABLE items AS SELECT id, id::text AS token FROM generate_series(1, 1000000) id;
+              ALTER TABLE items ADD PRIMARY KEY (id);
+              ANALYZE items;
+              UPDATE items SET token = repeat('a', 2001) || 'b' WHERE id = 900000;
+              ALTER TABLESPACE pg_default SET (random_page_cost = 1000000)\
+              """);
+      fleet.startCluster(new ClusterSpec(Layout.SINGLE_NODE, List.of()));
+      try (var client = new HttpQueryClient(fleet.getNodes().getFirst().getHttpUri(), TIMEOUT)) {
+        String queryId =
+            client.submitQuery(
+                "SELECT count(*) FROM shop.items WHERE token !~ '^(a*)(a*)(a*)(a*)\\1\\2\\3\\4b$' AND (id + id%s) > 0 AND id <= 100000"
+                    .formatted(" + abs(id)".repeat(100)));
+        assertThat(client.collectOutcome(queryId, TIMEOUT))
+            .isInstanceOfSatisfying(
+                QueryOutcome.Succeeded.class,
+                outcome -> assertThat(outcome.answer().rows()).containsExactly(List.of("100000")));
+        assertThat(client.readReport(queryId).path("switches").findValuesAsText("reason"))
+            .noneMatch(reason -> reason.endsWith("which won"));
+      }
+    }
+  }
+
+  @Test
+  void lockWaitStartsNoRace() throws Exception {
+    try (Fleet fleet =
+        Fleet.start(
+            FleetSpec.builder(List.of(new SourceSpec("shop", "us-east")))
+                .setLogDirectory(Path.of("target", "form-race-lock"))
+                .build())) {
+      PostgresServer server = fleet.getServer("shop");
+      server.executeSql(
+          "CREATE TABLE items AS SELECT generate_series(1, 200000) AS id; ALTER TABLE items ADD PRIMARY KEY (id); ANALYZE items");
+      fleet.startCluster(new ClusterSpec(Layout.SINGLE_NODE, List.of()));
+      try (var client = new HttpQueryClient(fleet.getNodes().getFirst().getHttpUri(), TIMEOUT);
+          var locker = server.openAdminConnection();
+          var statement = locker.createStatement()) {
+        String sql = "SELECT id FROM shop.items WHERE id = 7";
+        client.collectOutcome(client.submitQuery(sql), TIMEOUT);
+        statement.execute("BEGIN; LOCK items");
+        String queryId = client.submitQuery(sql);
+        statement.execute("SELECT pg_sleep(1.8); COMMIT");
+        assertThat(client.collectOutcome(queryId, TIMEOUT))
+            .isInstanceOf(QueryOutcome.Succeeded.class);
+        assertThat(client.readReport(queryId).path("switches").findValuesAsText("kind"))
+            .doesNotContain("hedge");
+      }
+    }
+  }
+
   private static JsonNode runQuery(HttpQueryClient client, int firstId, String expectedSum)
       throws IOException, InterruptedException {
     String queryId =

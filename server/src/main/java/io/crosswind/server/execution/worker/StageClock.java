@@ -78,6 +78,12 @@ final class StageClock implements StatementListener {
     pathSampleCount += isWaitingForPath ? 1 : 0;
   }
 
+  /** Like a wait for the path, a wait for a lock is no work, and no fault of the statement. */
+  @Override
+  public synchronized void recordLockWait() {
+    pathSampleCount++;
+  }
+
   @Override
   public synchronized void recordScanProgress(StageProgress.ScanProgress progress) {
     scan = progress;

@@ -50,16 +50,8 @@ final class PartitionLister {
       SourceStatement statement,
       TableName parent,
       Function<SourceStatement, List<Batch>> executor) {
-    JsonNode plan =
-        parseJson(
-            executor.apply(
-                statement.createLookup(
-                    "EXPLAIN (FORMAT JSON) " + statement.sql(),
-                    statement.tables(),
-                    statement.inputs())));
     // The plan has no schemas. A pruned partition of the same name adds no row.
-    Map<String, Boolean> isScannedByName = new HashMap<>();
-    collectRelations(plan.path(0).path("Plan"), isScannedByName);
+    Map<String, Boolean> isScannedByName = explainReads(statement, executor);
     List<SourceStatement.Input> inputs =
         List.of(
             createInput(List.of(SqlText.quoteTableName(parent))),
@@ -88,6 +80,21 @@ final class PartitionLister {
                   : 0));
     }
     return partitions;
+  }
+
+  /** Returns the name of each table in the server's plan, and whether that scans it. */
+  static Map<String, Boolean> explainReads(
+      SourceStatement statement, Function<SourceStatement, List<Batch>> executor) {
+    JsonNode plan =
+        parseJson(
+            executor.apply(
+                statement.createLookup(
+                    "EXPLAIN (FORMAT JSON) " + statement.sql(),
+                    statement.tables(),
+                    statement.inputs())));
+    Map<String, Boolean> isScannedByName = new HashMap<>();
+    collectRelations(plan.path(0).path("Plan"), isScannedByName);
+    return isScannedByName;
   }
 
   private static void collectRelations(JsonNode node, Map<String, Boolean> isScannedByName) {

@@ -1,5 +1,6 @@
 package io.crosswind.server.source.postgresql;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -31,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -217,6 +219,14 @@ final class PostgresSession implements ServerSession {
       TableName parent,
       Function<SourceStatement, List<Batch>> executor) {
     return PartitionLister.listPartitions(statement, parent, executor);
+  }
+
+  @Override
+  public Set<String> listScannedTables(
+      SourceStatement statement, Function<SourceStatement, List<Batch>> executor) {
+    return Maps.filterValues(
+            PartitionLister.explainReads(statement, executor), isScanned -> isScanned)
+        .keySet();
   }
 
   @Override

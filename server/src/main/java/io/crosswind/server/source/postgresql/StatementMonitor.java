@@ -151,6 +151,9 @@ final class StatementMonitor {
         applySample(lease, row);
       }
       lease.getListener().recordSample(row == null || row.getBoolean(1));
+      if (row != null && row.getBoolean(5)) {
+        lease.getListener().recordLockWait();
+      }
       if (row == null ? lease.isReceivingRows() : row.getBoolean(1)) {
         blocked.add(lease);
       }

@@ -1,0 +1,78 @@
+package io.crosswind.server.source;
+
+import io.crosswind.planner.plan.PageReads;
+import io.crosswind.planner.schema.TableTraits;
+import io.micrometer.core.instrument.Metrics;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Asks a server for its plan before a long index search, and forbids sequential scans if the server
+ * would scan that table. A needless search costs at most about twice a scan, because a bitmap reads
+ * each page once; a needless scan costs the whole table. See journal/statement-overruns.md.
+ */
+final class PlanCheck {
+  /** A race replaces a shorter statement within twice its time plus 1 s. */
+  private static final double MIN_IDLE_SECONDS = 0.25;
+
+  /** The question then adds at most a tenth to the statement's time. */
+  private static final double MIN_ROUND_TRIP_COUNT = 20;
+
+  /** A scan of the table must read this many times the pages of the search. */
+  private static final double MIN_PAGE_RATIO = 4;
+
+  /** More keys take long to send and to plan twice, and have hints of their own. */
+  private static final long MAX_INPUT_BYTE_COUNT = 128 * 1024;
+
+  private PlanCheck() {}
+
+  /**
+   * Returns {@code statement}, with hints if it needs them.
+   *
+   * @param scannedTableLister see {@link ServerSession#listScannedTables}
+   */
+  static SourceStatement checkStatement(
+      OwnedServer server, SourceStatement statement, Supplier<Set<String>> scannedTableLister) {
+    List<String> searchedTables =
+        statement.pageReads().stream()
+            .filter(reads ->
+                reads.access() == PageReads.Access.INDEX
+                    && MIN_PAGE_RATIO * (reads.sequentialPageCount() + reads.randomPageCount())
+                        < (double) reads.tablePageCount())
+            .map(reads -> reads.table().name())
+            .toList();
+    if (searchedTables.isEmpty()
+        || server.getDisk().predictIdleSeconds(statement)
+            < Math.max(MIN_IDLE_SECONDS, MIN_ROUND_TRIP_COUNT * server.getRoundTripSeconds())
+        || !isCheckable(statement)
+        || server.hasSerialSnapshots()) {
+      return statement;
+    }
+    boolean isScanned = scannedTableLister.get().stream().anyMatch(searchedTables::contains);
+    Metrics.counter(
+            "crosswind.source.plan.checks",
+            "server",
+            server.getConfig().name(),
+            "outcome",
+            isScanned ? "corrected" : "confirmed")
+        .increment();
+    return isScanned
+        ? statement.withPages(
+            statement.pageReads().stream()
+                .map(reads -> reads.withAccess(reads.access(), PageReads.IndexUse.FIRST_ROWS))
+                .toList(),
+            null)
+        : statement;
+  }
+
+  /** Planning a view can run its functions, and a statement with hints has been steered already. */
+  private static boolean isCheckable(SourceStatement statement) {
+    return statement.chunking() == null
+        && statement.range().isEmpty()
+        && statement.countInputBytes() <= MAX_INPUT_BYTE_COUNT
+        && statement.tables().stream().allMatch(table -> table.traits().equals(TableTraits.STORED))
+        && statement.pageReads().stream()
+            .allMatch(reads -> reads.indexUse() == PageReads.IndexUse.UNSPECIFIED);
+  }
+}
