@@ -36,7 +36,11 @@ public record QueryError(
     /** The result exceeds {@code limits.max_result_mb}, as it would under every plan. */
     RESULT_LIMIT,
     /** A source lacks a partition's table, as the catalog already says. */
-    MISSING_PARTITION
+    MISSING_PARTITION,
+    /** A node has dropped the rows that a stage or a transfer was to read. */
+    RELEASED_ROWS,
+    /** A spool exceeds its share of a node's spill space. */
+    SPILL_LIMIT
   }
 
   /** What the coordinator can do about an error. */

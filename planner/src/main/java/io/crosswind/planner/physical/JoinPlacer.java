@@ -56,6 +56,11 @@ final class JoinPlacer {
   /** A result whose first rows come at once may take this much longer to its last row. */
   private static final double MAX_STREAMING_SLOWDOWN = 1.25;
 
+  /** An input below both of these fractions is copied to the nodes even in a plan with passes. */
+  private static final double MAX_COPIED_FRACTION_OF_OTHER_INPUT = 1.0 / 8;
+
+  private static final double MAX_COPIED_FRACTION_OF_SPOOLS = 1.0 / 32;
+
   private final PlanBuilder builder;
   private final LogicalQuery query;
   private final Dataflow dataflow;
@@ -89,6 +94,11 @@ final class JoinPlacer {
             Dataflow.createPlaceholder(right),
             Scalars.conjoin(conditions));
     builder.lineage.recordJoin(kind, left, right, conditions);
+    Dataset divisible = partitionForPasses(key, join, left, right);
+    if (divisible != null) {
+      return divisible;
+    }
+
     String coordinator = builder.costModel.getCoordinatorNode();
     String leftNode = left.findMainNode();
     String rightNode = right.findMainNode();
@@ -120,6 +130,30 @@ final class JoinPlacer {
                 .getTimeline()
                 .scoreDataset(
                     addPartialStep(dataset, outputFraction), outputFraction, firstSequenceNumber));
+  }
+
+  /** Only a partitioned join can run in passes. Returns null if the join needs none. */
+  private @Nullable Dataset partitionForPasses(long key, Join join, Dataset left, Dataset right) {
+    if (query.request.options().passCount() == 1) {
+      return null;
+    }
+    double spoolByteCount =
+        builder.costModel.getSpoolByteCount(builder.costModel.getCoordinatorNode());
+    double leftBytes = left.getEstimate().getByteCount();
+    double rightBytes = right.getEstimate().getByteCount();
+    if (leftBytes + rightBytes <= MAX_GATHERED_BYTES
+        || (join.kind() != JoinKind.FULL
+            && rightBytes
+                < Math.min(
+                    MAX_COPIED_FRACTION_OF_OTHER_INPUT * leftBytes,
+                    MAX_COPIED_FRACTION_OF_SPOOLS * spoolByteCount))) {
+      return null;
+    }
+    List<Placement> placements = dataflow.placeOnAllNodes(join);
+    if (placements.size() == 1) {
+      placements = Collections.nCopies(2, Placement.ofNode(placements.getFirst().node(), 0.5));
+    }
+    return partitionInputs(key, join, left, right, placements);
   }
 
   /** The step that reduces a join's rows runs where the join does, and often takes longer. */

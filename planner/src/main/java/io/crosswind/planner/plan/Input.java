@@ -20,6 +20,10 @@ public record Input(
     List<ValueType> types,
     boolean isRequired,
     List<List<Integer>> lookupColumns) {
+  Input withProjection(Projection newProjection) {
+    return new Input(producerIds, newProjection, types, isRequired, lookupColumns);
+  }
+
   Input mapProducerIds(Map<Long, Long> newIds) {
     return new Input(
         producerIds.stream().map(id -> newIds.getOrDefault(id, id)).toList(),

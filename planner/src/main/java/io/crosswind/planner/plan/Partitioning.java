@@ -11,6 +11,7 @@ import java.util.List;
  *
  * @param keyColumns indexes into the producer's columns
  * @param hotKeys the text of the values of the only key column that {@code method} treats apart
+ * @param passCount only the rows of one of this many ranges of another hash of the keys are kept
  */
 public record Partitioning(
     List<Integer> keyColumns,
@@ -18,7 +19,10 @@ public record Partitioning(
     int partitionCount,
     int partitionIndex,
     Method method,
-    List<String> hotKeys) {
+    List<String> hotKeys,
+    int passCount,
+    int passIndex) {
+
   /** How a row's partition follows from its key. */
   public enum Method {
     HASH,
@@ -41,16 +45,44 @@ public record Partitioning(
         partitionCount,
         partitionIndex,
         Method.HASH,
-        List.of());
+        List.of(),
+        1,
+        0);
   }
 
   public Partitioning withIndex(int newPartitionIndex) {
     return new Partitioning(
-        keyColumns, keyTypes, partitionCount, newPartitionIndex, method, hotKeys);
+        keyColumns,
+        keyTypes,
+        partitionCount,
+        newPartitionIndex,
+        method,
+        hotKeys,
+        passCount,
+        passIndex);
   }
 
   public Partitioning withMethod(Method newMethod, List<String> newHotKeys) {
     return new Partitioning(
-        keyColumns, keyTypes, partitionCount, partitionIndex, newMethod, newHotKeys);
+        keyColumns,
+        keyTypes,
+        partitionCount,
+        partitionIndex,
+        newMethod,
+        newHotKeys,
+        passCount,
+        passIndex);
+  }
+
+  public Partitioning withPass(int newPassCount, int newPassIndex) {
+    return new Partitioning(
+        keyColumns,
+        keyTypes,
+        partitionCount,
+        partitionIndex,
+        method,
+        hotKeys,
+        newPassCount,
+        newPassIndex);
   }
 }

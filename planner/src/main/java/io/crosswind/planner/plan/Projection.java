@@ -15,15 +15,19 @@ import org.jspecify.annotations.Nullable;
  * @param keySetTypes the type by which a key set compares each of {@code columns}; empty to compare
  *     their text
  * @param partitioning the hash partition that the consumer reads; null for all rows
+ * @param isBarrier whether no row is transferred, and the consumer only starts after the producer's
+ *     end. Only a stage's last input may be a barrier.
  */
 public record Projection(
     List<Integer> columns,
     boolean isKeySet,
     List<VectorType> keySetTypes,
-    @Nullable Partitioning partitioning) {
+    @Nullable Partitioning partitioning,
+    boolean isBarrier) {
+  public static final Projection BARRIER = new Projection(List.of(), false, List.of(), null, true);
 
   public Projection(List<Integer> columns, boolean isKeySet) {
-    this(columns, isKeySet, List.of(), null);
+    this(columns, isKeySet, List.of(), null, false);
   }
 
   public static Projection ofAllColumns(int columnCount) {
@@ -32,7 +36,7 @@ public record Projection(
 
   /** Returns a key set whose rows compare by value. {@link JavaSupport#canHash} must hold. */
   public static Projection ofKeySet(List<Integer> columns, List<ValueType> types) {
-    return new Projection(columns, true, types.stream().map(VectorType::of).toList(), null);
+    return new Projection(columns, true, types.stream().map(VectorType::of).toList(), null, false);
   }
 
   /**
@@ -42,10 +46,10 @@ public record Projection(
   public double estimateByteFraction(int producerColumnCount) {
     return (double) columns.size()
         / Math.max(1, producerColumnCount)
-        / (partitioning == null ? 1 : partitioning.partitionCount());
+        / (partitioning == null ? 1 : partitioning.partitionCount() * partitioning.passCount());
   }
 
   public Projection withPartitioning(@Nullable Partitioning newPartitioning) {
-    return new Projection(columns, isKeySet, keySetTypes, newPartitioning);
+    return new Projection(columns, isKeySet, keySetTypes, newPartitioning, isBarrier);
   }
 }

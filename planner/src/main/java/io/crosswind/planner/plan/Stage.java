@@ -34,6 +34,24 @@ public record Stage(
     return new Stage(id, site, operation, inputs, columnCount, work, types);
   }
 
+  public boolean hasBarrier() {
+    return !inputs.isEmpty() && inputs.getLast().projection().isBarrier();
+  }
+
+  /** Keeps the ID, and the inputs that the operation reads. */
+  public Stage withoutBarrier() {
+    return hasBarrier()
+        ? new Stage(
+            id,
+            site,
+            operation,
+            inputs.subList(0, inputs.size() - 1),
+            columnCount,
+            work,
+            columnTypes)
+        : this;
+  }
+
   /** Returns whether the output is empty if the input at {@code index} is. */
   public boolean isInputRequired(int index) {
     return switch (operation) {

@@ -12,16 +12,32 @@ import java.util.Set;
  * @param forceSwitches whether the coordinator switches to a random plan at each safe point
  * @param assumedConditions replace the measured ones; off by default, because only a test knows
  *     better ones. See journal/cost-oracle.md.
+ * @param passCount above 1 after the query has exceeded the spill space: the passes over the
+ *     sources in which its largest partitioned operator runs
  */
 public record PlannerOptions(
     Set<String> disabledRewrites,
     long randomPlanSeed,
     boolean forceSwitches,
-    AssumedConditions assumedConditions) {
+    AssumedConditions assumedConditions,
+    int passCount) {
   public static final PlannerOptions DEFAULT = new PlannerOptions(Set.of(), 0, false);
 
   public PlannerOptions(Set<String> disabledRewrites, long randomPlanSeed, boolean forceSwitches) {
     this(disabledRewrites, randomPlanSeed, forceSwitches, AssumedConditions.NONE);
+  }
+
+  public PlannerOptions(
+      Set<String> disabledRewrites,
+      long randomPlanSeed,
+      boolean forceSwitches,
+      AssumedConditions assumedConditions) {
+    this(disabledRewrites, randomPlanSeed, forceSwitches, assumedConditions, 1);
+  }
+
+  public PlannerOptions withPassCount(int newPassCount) {
+    return new PlannerOptions(
+        disabledRewrites, randomPlanSeed, forceSwitches, assumedConditions, newPassCount);
   }
 
   /**

@@ -9,10 +9,25 @@ import io.crosswind.planner.rules.StorageFunctions;
 
 /** The entry point of planning. */
 public final class QueryPlanner {
+  /** One in this many seeds gives plans in passes. */
+  private static final int MULTI_PASS_SEED_PERIOD = 7;
+
+  private static final int RANDOM_PASS_COUNT = 3;
+
   private QueryPlanner() {}
 
   /** Returns the plans of a query. They are random if its options have a seed. */
   public static PlanSpace createPlanSpace(PlanningRequest request) {
+    long seed = request.options().randomPlanSeed();
+    int passCount =
+        seed != 0 && seed % MULTI_PASS_SEED_PERIOD == 0
+            ? RANDOM_PASS_COUNT
+            : request.options().passCount();
+    PlanSpace plans = createSinglePassSpace(request);
+    return passCount == 1 ? plans : new MultiPassPlanSpace(plans, passCount);
+  }
+
+  private static PlanSpace createSinglePassSpace(PlanningRequest request) {
     var analyzed =
         new CatalogQuery(request.relation(), request.nextVariableId(), request.catalog());
     CatalogQuery query =

@@ -10,20 +10,41 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 
-/** An unlinked file of encoded batches, created at the first write. Thread-safe. */
+/**
+ * Encoded batches in unlinked files, the <em>segments</em>. A segment returns its space once all
+ * its batches are released. Thread-safe.
+ */
 final class SpillFile implements AutoCloseable {
   /** Compression takes three times the CPU, so it starts when spill files take this fraction. */
   private static final double MAX_UNCOMPRESSED_BUDGET_FRACTION = 0.05;
 
+  /** A segment is full at the largest of these sizes, which bounds the open files. */
+  private static final long MIN_SEGMENT_BYTE_COUNT = 64 << 10;
+
+  private static final double SEGMENT_FRACTION_OF_LIMIT = 1.0 / 512;
+  private static final double SEGMENT_FRACTION_OF_SIZE = 1.0 / 16;
+
   private final Path directory;
   private volatile ByteBudget diskBudget;
-  private @Nullable FileChannel channel;
+  private final List<Segment> segments = new ArrayList<>(0);
   private long size;
   private boolean isClosed;
 
-  record Extent(long offset, int length) {}
+  record Extent(Segment segment, long offset, int length) {}
+
+  /** Its counts are guarded by the {@link SpillFile}. */
+  static final class Segment {
+    private final FileChannel channel;
+    private long size;
+    private int extentCount;
+
+    private Segment(FileChannel channel) {
+      this.channel = channel;
+    }
+  }
 
   SpillFile(Path directory, ByteBudget diskBudget) {
     this.directory = directory;
@@ -36,6 +57,15 @@ final class SpillFile implements AutoCloseable {
     diskBudget = share;
   }
 
+  long getNodeLimit() {
+    return diskBudget.getRoot().getMaxByteCount();
+  }
+
+  long getFreeByteCount() {
+    ByteBudget budget = diskBudget;
+    return budget.getMaxByteCount() - budget.getUsedByteCount();
+  }
+
   byte[] encodeBatch(Batch batch) {
     boolean isCompressed =
         diskBudget.getUsedByteCount()
@@ -45,10 +75,10 @@ final class SpillFile implements AutoCloseable {
 
   Extent writeBytes(byte[] encodedBatch) {
     var buffer = ByteBuffer.wrap(encodedBatch);
-    Extent extent = allocateExtent(buffer.remaining());
     try {
+      Extent extent = allocateExtent(buffer.remaining());
       while (buffer.hasRemaining()) {
-        getChannel().write(buffer, extent.offset() + buffer.position());
+        extent.segment().channel.write(buffer, extent.offset() + buffer.position());
       }
       return extent;
     } catch (IOException failure) {
@@ -60,61 +90,89 @@ final class SpillFile implements AutoCloseable {
     var buffer = ByteBuffer.wrap(LargeArrays.allocateBatchBuffer(extent.length()));
     try {
       while (buffer.hasRemaining()) {
-        if (getChannel().read(buffer, extent.offset() + buffer.position()) < 0) {
+        if (extent.segment().channel.read(buffer, extent.offset() + buffer.position()) < 0) {
           throw new IOException("unexpected end of file");
         }
       }
     } catch (IOException failure) {
+      throwIfReleased(extent);
       throw createError(SqlState.INTERNAL_ERROR, "read", failure);
     }
     return BatchCodec.decodeBatch(buffer.array());
   }
 
-  @Override
-  public synchronized void close() {
-    isClosed = true;
-    diskBudget.release(size);
-    size = 0;
-    if (channel != null) {
-      try {
-        channel.close();
-      } catch (IOException failure) {
-        throw new UncheckedIOException(failure);
-      }
+  /** To be called at most once for each extent. */
+  synchronized void releaseExtent(Extent extent) {
+    Segment segment = extent.segment();
+    if (--segment.extentCount == 0 && segments.remove(segment)) {
+      closeSegment(segment);
     }
   }
 
-  private synchronized Extent allocateExtent(int length) {
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    while (!segments.isEmpty()) {
+      closeSegment(segments.removeLast());
+    }
+  }
+
+  private void closeSegment(Segment segment) {
+    diskBudget.release(segment.size);
+    size -= segment.size;
+    try {
+      segment.channel.close();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private synchronized Extent allocateExtent(int length) throws IOException {
     throwIfClosed();
     // A file leaves as much free as it holds, so that a runaway query fails before its neighbors
     // do.
     ByteBudget nodeBudget = diskBudget.getRoot();
-    long freeByteCount = nodeBudget.getMaxByteCount() - nodeBudget.getUsedByteCount();
-    if (size > freeByteCount || !diskBudget.tryReserve(length)) {
+    long limit = nodeBudget.getMaxByteCount();
+    Segment segment = findOpenSegment(limit);
+    if (size > limit - nodeBudget.getUsedByteCount() || !diskBudget.tryReserve(length)) {
       throw new QueryException(
-          SqlState.DISK_FULL,
-          "an intermediate result of %d MB exceeds its share of the node's spill limit of %d MB, of which %d MB are in use, %d MB by its user"
-              .formatted(
-                  size >> 20,
-                  nodeBudget.getMaxByteCount() >> 20,
-                  nodeBudget.getUsedByteCount() >> 20,
-                  diskBudget.getUsedByteCount() >> 20));
+          QueryError.of(
+                  SqlState.DISK_FULL,
+                  "an intermediate result of %d MB exceeds its share of the node's spill limit of %d MB, of which %d MB are in use, %d MB by its user"
+                      .formatted(
+                          size >> 20,
+                          limit >> 20,
+                          nodeBudget.getUsedByteCount() >> 20,
+                          diskBudget.getUsedByteCount() >> 20))
+              .withCause(QueryError.Cause.SPILL_LIMIT));
     }
     size += length;
-    return new Extent(size - length, length);
+    segment.size += length;
+    segment.extentCount++;
+    return new Extent(segment, segment.size - length, length);
   }
 
-  private synchronized FileChannel getChannel() throws IOException {
-    throwIfClosed();
-    if (channel == null) {
-      channel =
-          FileChannel.open(
-              Files.createTempFile(Files.createDirectories(directory), "spool", null),
-              StandardOpenOption.READ,
-              StandardOpenOption.WRITE,
-              StandardOpenOption.DELETE_ON_CLOSE);
+  private Segment findOpenSegment(long limit) throws IOException {
+    double maxSize =
+        Math.max(
+            MIN_SEGMENT_BYTE_COUNT,
+            Math.max(SEGMENT_FRACTION_OF_LIMIT * limit, SEGMENT_FRACTION_OF_SIZE * size));
+    if (segments.isEmpty() || segments.getLast().size >= maxSize) {
+      segments.add(
+          new Segment(
+              FileChannel.open(
+                  Files.createTempFile(Files.createDirectories(directory), "spool", null),
+                  StandardOpenOption.READ,
+                  StandardOpenOption.WRITE,
+                  StandardOpenOption.DELETE_ON_CLOSE)));
     }
-    return channel;
+    return segments.getLast();
+  }
+
+  private synchronized void throwIfReleased(Extent extent) {
+    if (extent.segment().extentCount == 0) {
+      throw new QueryException(Spool.RELEASED_ERROR);
+    }
   }
 
   private synchronized void throwIfClosed() {

@@ -7,17 +7,34 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.concurrent.CancellationToken;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sequence of batches that one writer appends to and any number of readers follow. The writer
- * never waits for a reader: batches beyond the memory budget go to disk. Thread-safe.
+ * A sequence of batches that one writer appends to and any number of readers follow. Batches beyond
+ * the memory budget go to disk. An append never waits for a reader; a writer that can pause asks
+ * {@link #findBackpressure}. Thread-safe.
  */
 public final class Spool implements AutoCloseable {
   static final QueryError CLOSED_ERROR =
       QueryError.of(SqlState.QUERY_CANCELED, "the intermediate result was discarded");
+
+  static final QueryError RELEASED_ERROR =
+      QueryError.of(
+              SqlState.SERIALIZATION_FAILURE,
+              "the rows of an intermediate result were released to stay within the spill limit")
+          .withKind(QueryError.Kind.TRANSIENT)
+          .withCause(QueryError.Cause.RELEASED_ROWS);
+
+  /** The unread text at which a writer waits: this fraction of the spill limit, within bounds. */
+  private static final double BACKLOG_FRACTION = 1.0 / 256;
+
+  private static final long MIN_BACKLOG_BYTE_COUNT = 256 << 10;
+  private static final long MAX_BACKLOG_BYTE_COUNT = 16 << 20;
 
   /** One spool takes at most this fraction of the budget, so that small queries stay in memory. */
   private static final double MAX_BUDGET_SHARE = 0.25;
@@ -28,7 +45,18 @@ public final class Spool implements AutoCloseable {
 
   private ByteBudget memoryBudget;
   private final SpillFile spillFile;
-  private final List<Morsel> entries = new ArrayList<>();
+  private final List<SpoolLease> leases = new ArrayList<>(2);
+  private volatile SpoolScope scope;
+
+  /** Those before {@link #releasedCount} are null. */
+  private final List<@Nullable Entry> entries = new ArrayList<>();
+
+  private int releasedCount;
+  private boolean wasLeased;
+  private @Nullable CompletableFuture<Boolean> backpressureEnd;
+  private volatile long maxBacklogByteCount = MAX_BACKLOG_BYTE_COUNT;
+  private final AtomicLong spilledByteCount = new AtomicLong();
+
   private CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
   private final CompletableFuture<Long> completion = new CompletableFuture<>();
   private long reservedByteCount;
@@ -53,29 +81,93 @@ public final class Spool implements AutoCloseable {
    */
   public record Tail(List<Morsel> morsels, @Nullable CompletableFuture<Boolean> nextChange) {}
 
-  Spool(ByteBudget memoryBudget, SpillFile spillFile) {
+  /**
+   * @param startByteCount the text bytes of the earlier batches
+   */
+  private record Entry(Morsel morsel, long startByteCount, Runnable release) {}
+
+  Spool(ByteBudget memoryBudget, SpillFile spillFile, SpoolScope scope) {
+    this.scope = scope;
     this.memoryBudget = memoryBudget;
     this.spillFile = spillFile;
   }
 
   /** Appends a batch. Throws the spool's error if it has failed or is closed. */
   public void append(Batch batch) {
-    Morsel entry =
-        tryReserveMemory(batch.getHeapByteCount())
-            ? new Morsel(batch.rowCount(), batch.getByteCount(), () -> batch, false)
-            : spillBatch(
-                new EncodedBatch(
-                    batch.rowCount(), batch.getByteCount(), spillFile.encodeBatch(batch)));
-    appendEntry(entry, batch.getExpandedByteCount());
+    long heapByteCount = batch.getHeapByteCount();
+    if (tryReserveMemory(heapByteCount)) {
+      appendEntry(
+          new Morsel(batch.rowCount(), batch.getByteCount(), () -> batch, false),
+          batch.getExpandedByteCount(),
+          () -> releaseMemory(heapByteCount));
+    } else {
+      spillBatch(
+          new EncodedBatch(batch.rowCount(), batch.getByteCount(), spillFile.encodeBatch(batch)),
+          batch.getExpandedByteCount());
+    }
   }
 
   /** Like {@link #append}, but each reader decodes the batch. */
   public void appendEncoded(EncodedBatch batch) {
-    Morsel entry =
-        tryReserveMemory(ENCODED_OVERHEAD_BYTE_COUNT + batch.bytes().length)
-            ? new Morsel(batch.rowCount(), batch.textByteCount(), batch::decode, true)
-            : spillBatch(batch);
-    appendEntry(entry, batch.textByteCount());
+    long heapByteCount = ENCODED_OVERHEAD_BYTE_COUNT + batch.bytes().length;
+    if (tryReserveMemory(heapByteCount)) {
+      appendEntry(
+          new Morsel(batch.rowCount(), batch.textByteCount(), batch::decode, true),
+          batch.textByteCount(),
+          () -> releaseMemory(heapByteCount));
+    } else {
+      spillBatch(batch, batch.textByteCount());
+    }
+  }
+
+  /**
+   * Claims the batches from {@code startIndex} on. Once a spool has had a lease, a releasing scope
+   * drops the batches that no lease claims, and reading one of those is a transient error.
+   */
+  public synchronized SpoolLease openLease(int startIndex) {
+    if (!wasLeased) {
+      wasLeased = true;
+      scope.addLeasedSpool(this);
+    }
+    var lease = new SpoolLease(this, startIndex);
+    leases.add(lease);
+    return lease;
+  }
+
+  /**
+   * Returns null if the writer should go on, and otherwise a future that completes when the readers
+   * have caught up.
+   */
+  public @Nullable CompletableFuture<Boolean> findBackpressure() {
+    if (!scope.isReleasing()) {
+      return null;
+    }
+    maxBacklogByteCount =
+        Math.clamp(
+            (long) (BACKLOG_FRACTION * (double) spillFile.getNodeLimit()),
+            MIN_BACKLOG_BYTE_COUNT,
+            MAX_BACKLOG_BYTE_COUNT);
+    synchronized (this) {
+      if (backpressureEnd == null && hasBacklog()) {
+        backpressureEnd = new CompletableFuture<>();
+      }
+      return backpressureEnd;
+    }
+  }
+
+  /** Blocks for as long as {@link #findBackpressure} asks. */
+  public void awaitDemand(CancellationToken cancellation) {
+    CompletableFuture<Boolean> end = findBackpressure();
+    if (end != null) {
+      cancellation.await(end);
+    }
+  }
+
+  /** For the output of a stage that another execution adopts. */
+  public synchronized void moveToScope(SpoolScope newScope) {
+    scope.removeSpool(this, spilledByteCount.getAndSet(0));
+    scope = newScope;
+    wasLeased = false;
   }
 
   public synchronized void finish() {
@@ -93,6 +185,11 @@ public final class Spool implements AutoCloseable {
 
   /** Returns a reader that starts at the first batch. It needs no closing. */
   public BatchSource openReader(CancellationToken cancellation) {
+    return openReader(_ -> {}, cancellation);
+  }
+
+  /** Passes the index of each batch to {@code onRead}, once the batch is decoded. */
+  public BatchSource openReader(IntConsumer onRead, CancellationToken cancellation) {
     return new BatchSource() {
       private int nextIndex;
       private long sliceStartNanos = System.nanoTime();
@@ -107,7 +204,9 @@ public final class Spool implements AutoCloseable {
         }
         CompletableFuture<Batch> current = readAhead;
         readAhead = startReadAhead(++nextIndex);
-        return current == null ? entry.reader().get() : cancellation.await(current);
+        Batch batch = current == null ? entry.reader().get() : cancellation.await(current);
+        onRead.accept(nextIndex - 1);
+        return batch;
       }
 
       // Virtual threads are not preempted, so a long operator would hold up heartbeats.
@@ -121,11 +220,17 @@ public final class Spool implements AutoCloseable {
     };
   }
 
+  /** Returns a future that completes at the next change; null if the spool has finished. */
+  public synchronized @Nullable CompletableFuture<Boolean> findNextChange() {
+    throwIfFailed();
+    return isFinished ? null : nextChange;
+  }
+
   /** Like {@link #readTail}, with at most one batch. */
   public synchronized Tail readNext(int index) {
     throwIfFailed();
     return new Tail(
-        index < entries.size() ? List.of(entries.get(index)) : List.of(),
+        index < entries.size() ? List.of(getMorsel(index)) : List.of(),
         isFinished ? null : nextChange);
   }
 
@@ -134,8 +239,11 @@ public final class Spool implements AutoCloseable {
    */
   public synchronized Tail readTail(int startIndex) {
     throwIfFailed();
-    return new Tail(
-        List.copyOf(entries.subList(startIndex, entries.size())), isFinished ? null : nextChange);
+    List<Morsel> morsels = new ArrayList<>(entries.size() - startIndex);
+    for (int index = startIndex; index < entries.size(); index++) {
+      morsels.add(getMorsel(index));
+    }
+    return new Tail(morsels, isFinished ? null : nextChange);
   }
 
   /** Completes with the row count at {@link #finish}, or fails with the spool's error. */
@@ -154,6 +262,10 @@ public final class Spool implements AutoCloseable {
   /** Returns whether the spool holds its complete contents. */
   public synchronized boolean isFinished() {
     return isFinished && error == null;
+  }
+
+  public synchronized boolean hasReleasedRows() {
+    return releasedCount > 0;
   }
 
   public synchronized long getRowCount() {
@@ -177,6 +289,9 @@ public final class Spool implements AutoCloseable {
       error = CLOSED_ERROR;
     }
     entries.clear();
+    releasedCount = 0;
+    scope.removeSpool(this, spilledByteCount.getAndSet(0));
+    releaseUnneededBatches();
     memoryBudget.release(reservedByteCount);
     reservedByteCount = 0;
     signalChange();
@@ -192,26 +307,79 @@ public final class Spool implements AutoCloseable {
     }
   }
 
-  private Morsel spillBatch(EncodedBatch batch) {
-    SpillFile.Extent extent = spillFile.writeBytes(batch.bytes());
-    return new Morsel(
-        batch.rowCount(), batch.textByteCount(), () -> spillFile.readBatch(extent), true);
+  synchronized void removeLease(SpoolLease lease) {
+    leases.remove(lease);
+    releaseUnneededBatches();
   }
 
-  private synchronized void appendEntry(Morsel entry, long entryExpandedByteCount) {
+  synchronized void releaseUnneededBatches() {
+    if (wasLeased && scope.isReleasing()) {
+      int endIndex = entries.size();
+      for (SpoolLease lease : leases) {
+        endIndex = Math.min(endIndex, lease.getFirstNeededIndex());
+      }
+      while (releasedCount < endIndex) {
+        Objects.requireNonNull(entries.set(releasedCount++, null)).release().run();
+      }
+    }
+    CompletableFuture<Boolean> end = backpressureEnd;
+    if (end != null && !hasBacklog()) {
+      backpressureEnd = null;
+      end.complete(true);
+    }
+  }
+
+  private boolean hasBacklog() {
+    for (SpoolLease lease : leases) {
+      int index = lease.getBacklogStartIndex();
+      Entry entry = index < entries.size() ? entries.get(index) : null;
+      if (entry != null && byteCount - entry.startByteCount() > maxBacklogByteCount) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Morsel getMorsel(int index) {
+    Entry entry = entries.get(index);
+    if (entry == null) {
+      throw new QueryException(RELEASED_ERROR);
+    }
+    return entry.morsel();
+  }
+
+  private synchronized void releaseMemory(long heapByteCount) {
+    reservedByteCount -= heapByteCount;
+    memoryBudget.release(heapByteCount);
+  }
+
+  private void spillBatch(EncodedBatch batch, long batchExpandedByteCount) {
+    spilledByteCount.addAndGet(batch.bytes().length);
+    scope.recordSpill(batch.bytes().length, spillFile.getFreeByteCount());
+    SpillFile.Extent extent = spillFile.writeBytes(batch.bytes());
+    appendEntry(
+        new Morsel(
+            batch.rowCount(), batch.textByteCount(), () -> spillFile.readBatch(extent), true),
+        batchExpandedByteCount,
+        () -> spillFile.releaseExtent(extent));
+  }
+
+  private synchronized void appendEntry(
+      Morsel entry, long entryExpandedByteCount, Runnable release) {
     throwIfFailed();
     Preconditions.checkState(!isFinished, "append after finish");
-    entries.add(entry);
+    entries.add(new Entry(entry, byteCount, release));
     rowCount += entry.rowCount();
     byteCount += entry.byteCount();
     expandedByteCount += Math.max(entryExpandedByteCount, entry.byteCount());
+    releaseUnneededBatches();
     signalChange();
   }
 
   /** Decodes a batch on another thread; null if it has not arrived or needs no decoding. */
   private synchronized @Nullable CompletableFuture<Batch> startReadAhead(int index) {
-    return index < entries.size() && entries.get(index).needsDecoding()
-        ? CompletableFuture.supplyAsync(entries.get(index).reader(), Thread::startVirtualThread)
+    return index < entries.size() && index >= releasedCount && getMorsel(index).needsDecoding()
+        ? CompletableFuture.supplyAsync(getMorsel(index).reader(), Thread::startVirtualThread)
         : null;
   }
 
@@ -232,7 +400,7 @@ public final class Spool implements AutoCloseable {
       synchronized (this) {
         throwIfFailed();
         if (index < entries.size()) {
-          return entries.get(index);
+          return getMorsel(index);
         }
         if (isFinished) {
           return null;

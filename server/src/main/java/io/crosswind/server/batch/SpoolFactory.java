@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Creates spools that share a node's memory and disk budgets. Thread-safe. */
 public final class SpoolFactory {
@@ -55,17 +56,27 @@ public final class SpoolFactory {
 
   /** Creates a spool that counts against the share of {@code user}. */
   public Spool createSpool(String user) {
-    return new Spool(
-        userMemoryBudgets.get(user), new SpillFile(spillDirectory, userDiskBudgets.get(user)));
+    return createSpool(user, new SpoolScope());
+  }
+
+  /** Without a {@code user}, the spool counts only for the node until {@link #assignUser}. */
+  public Spool createSpool(@Nullable String user, SpoolScope scope) {
+    return user == null
+        ? new Spool(memoryBudget, new SpillFile(spillDirectory, diskBudget), scope)
+        : new Spool(
+            userMemoryBudgets.get(user),
+            new SpillFile(spillDirectory, userDiskBudgets.get(user)),
+            scope);
   }
 
   /** Like {@link #createSpool(String)}, with every batch on disk. */
-  public Spool createDiskSpool(String user) {
-    return new Spool(new ByteBudget(0), new SpillFile(spillDirectory, userDiskBudgets.get(user)));
+  public Spool createDiskSpool(String user, SpoolScope scope) {
+    return new Spool(
+        new ByteBudget(0), new SpillFile(spillDirectory, userDiskBudgets.get(user)), scope);
   }
 
   public Spool createSpool() {
-    return new Spool(memoryBudget, new SpillFile(spillDirectory, diskBudget));
+    return createSpool(null, new SpoolScope());
   }
 
   /** Charges {@code spool} to {@code user}, unless it already has a user. */

@@ -44,9 +44,6 @@ final class AggregateCompiler {
   private final Map<DistinctKey, HashAggregation.DistinctArgument> distinctArguments =
       new LinkedHashMap<>();
 
-  /** Whether a group's state grows with its values, and so can exceed the memory. */
-  private boolean hasUnboundedStates;
-
   private record DistinctKey(Scalar argument, @Nullable Scalar filter, boolean isRanked) {}
 
   AggregateCompiler(
@@ -54,6 +51,13 @@ final class AggregateCompiler {
     this.compiler = compiler;
     this.aggregate = aggregate;
     this.allocator = allocator;
+  }
+
+  /** Returns whether a group's state grows with its values, and so can exceed the memory. */
+  static boolean hasUnboundedStates(Relation.Aggregate aggregate) {
+    return aggregate.calls().stream()
+        .anyMatch(
+            call -> call.isWithinGroup() || VectorType.of(call.variable().type()).isTextual());
   }
 
   RelationCompiler.Rows compileAggregate() {
@@ -95,7 +99,7 @@ final class AggregateCompiler {
             plainInputs,
             List.copyOf(distinctArguments.values()),
             createRequiredGroups(sets));
-    if (hasUnboundedStates) {
+    if (hasUnboundedStates(aggregate)) {
       groups = compiler.getGate().holdUntilEnd(groups);
     }
     if (groupingCalls.isEmpty()) {
@@ -133,7 +137,7 @@ final class AggregateCompiler {
               call.variable().type(),
               compiler.getSettings()));
     }
-    hasUnboundedStates |= call.isWithinGroup() || VectorType.of(call.variable().type()).isTextual();
+
     RowFilter filter =
         call.filter() == null
             ? null

@@ -10,6 +10,8 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolFactory;
+import io.crosswind.server.batch.SpoolLease;
+import io.crosswind.server.batch.SpoolScope;
 import io.crosswind.server.batch.Vectors;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.engine.key.KeyColumn;
@@ -27,13 +29,14 @@ import io.crosswind.server.engine.runtime.PartitionedRows;
 import io.crosswind.server.engine.runtime.RowSource;
 import io.crosswind.server.engine.runtime.SpoolScan;
 import io.crosswind.server.engine.runtime.StageContext;
+import io.crosswind.server.engine.runtime.StageFlow;
 import io.crosswind.server.engine.runtime.StageOutput;
 import io.crosswind.server.engine.summary.KeySet;
 import io.crosswind.server.engine.summary.KeySummaryBuilder;
 import io.crosswind.server.engine.summary.KeySummaryFilter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** A node's Java stages and the threads that they share. Thread-safe. */
 public final class Engine implements AutoCloseable {
@@ -59,7 +62,8 @@ public final class Engine implements AutoCloseable {
       int postgresVersion,
       Collations collations,
       String user,
-      double expectedRowCount) {}
+      double expectedRowCount,
+      StageFlow flow) {}
 
   /** Runs a stage to its end, with the calling thread as its driver. Tasks call {@code output}. */
   public void runStage(
@@ -85,7 +89,8 @@ public final class Engine implements AutoCloseable {
             flushingListener,
             request.operation() instanceof Operation.Evaluate evaluation
                 ? new ForcedSpills(evaluation.spillSeed())
-                : ForcedSpills.NONE);
+                : ForcedSpills.NONE,
+            request.flow());
     try (var _ =
             cancellation.onCancel(
                 () -> runCancellation.cancel(cancellation.findReason().orElseThrow()));
@@ -97,27 +102,37 @@ public final class Engine implements AutoCloseable {
   }
 
   /**
-   * Starts to split the rows of {@code rows}, as they arrive, into every partition of {@code
+   * Starts to split the leased {@code rows}, as they arrive, into every partition of {@code
    * projection}'s partitioning. The caller closes the result.
    */
   public PartitionedRows startPartitioning(
-      Spool rows,
+      SpoolLease rows,
       Projection projection,
       String user,
+      SpoolScope scope,
       Consumer<Throwable> failureListener,
       CancellationToken cancellation) {
     var partitioner = new TransferPartitioner(projection);
     var runCancellation = new CancellationToken();
+    List<Spool> outputs = new ArrayList<>();
     var context =
-        new StageContext(pool, spoolFactory, user, runCancellation, _ -> {}, ForcedSpills.NONE);
+        new StageContext(
+            pool,
+            spoolFactory,
+            user,
+            runCancellation,
+            _ -> {},
+            ForcedSpills.NONE,
+            new StageFlow(scope, List.of(), outputs));
     PartitionedRows partitions = partitioner.createPartitions(context);
+    outputs.addAll(partitions.listSpools());
     Thread.startVirtualThread(() -> {
       try (var _ =
           cancellation.onCancel(
               () -> runCancellation.cancel(cancellation.findReason().orElseThrow()))) {
-        new SpoolScan(context, rows)
+        new SpoolScan(context, List.of(rows.getSpool()), false, List.of(rows))
             .produceRows(batch -> partitioner.labelRows(batch, partitions::addBatch));
-        context.runTask(rows.getRowCount(), partitions::finish);
+        context.runTask(rows.getSpool().getRowCount(), partitions::finish);
       } catch (RuntimeException failure) {
         failureListener.accept(failure);
       }
@@ -140,7 +155,7 @@ public final class Engine implements AutoCloseable {
         Batch selected =
             projection.partitioning() == null ? batch.selectColumns(projection.columns()) : batch;
         Batch rows = keySet == null ? selected : keySet.selectNewRows(selected);
-        if (rows.rowCount() > 0) {
+        if (rows.rowCount() > 0 && !projection.isBarrier()) {
           return rows;
         }
       }
@@ -187,7 +202,7 @@ public final class Engine implements AutoCloseable {
       case Operation.KeySummaryProbe(var keyColumns, boolean isNegated) ->
           new KeySummaryFilter(
               context,
-              new SpoolScan(context, spools.get(0), false),
+              new SpoolScan(context, spools.get(0), false, request.flow().getLeases(0)),
               new SpoolScan(context, spools.get(1), false),
               keyColumns.stream()
                   .map(column ->
@@ -200,7 +215,7 @@ public final class Engine implements AutoCloseable {
       case Operation.RangeAssignment(var keys, int rangeCount) ->
           new RangeAssigner(
               context,
-              new SpoolScan(context, spools.get(0), false),
+              new SpoolScan(context, spools.get(0), false, request.flow().getLeases(0)),
               new SpoolScan(context, spools.get(1), false),
               keys.stream()
                   .map(key ->
@@ -212,12 +227,21 @@ public final class Engine implements AutoCloseable {
                   .toList(),
               rangeCount);
       case Operation.Concatenation(boolean interleavesProducers) ->
-          sink ->
-              spools.stream()
-                  .flatMap(input ->
-                      interleavesProducers ? Stream.of(input) : input.stream().map(List::of))
-                  .forEach(
-                      group -> new SpoolScan(context, group, group.size() == 1).produceRows(sink));
+          sink -> {
+            for (int index = 0; index < spools.size(); index++) {
+              List<Spool> input = spools.get(index);
+              List<SpoolLease> leases = request.flow().getLeases(index);
+              int groupSize = interleavesProducers ? input.size() : 1;
+              for (int start = 0; start < input.size(); start += groupSize) {
+                new SpoolScan(
+                        context,
+                        input.subList(start, start + groupSize),
+                        groupSize == 1,
+                        leases.isEmpty() ? leases : leases.subList(start, start + groupSize))
+                    .produceRows(sink);
+              }
+            }
+          };
       default -> throw new IllegalArgumentException("not a Java stage: " + request.operation());
     };
   }

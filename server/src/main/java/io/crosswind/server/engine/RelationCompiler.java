@@ -39,6 +39,7 @@ import io.crosswind.server.engine.runtime.StageContext;
 import io.crosswind.server.engine.window.WindowFunctions;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -59,6 +60,7 @@ final class RelationCompiler {
   private final int postgresVersion;
   private final Collations collations;
   private final List<List<Spool>> inputs;
+  private final Set<Integer> retainedInputs;
   private final VariableAllocator allocator;
   private final @Nullable Relation streamedOperator;
 
@@ -83,6 +85,7 @@ final class RelationCompiler {
     this.postgresVersion = postgresVersion;
     this.collations = collations;
     this.inputs = inputs;
+    retainedInputs = findRetainedInputs(root);
     var maxId = new AtomicInteger();
     Relations.visit(
         root,
@@ -142,12 +145,41 @@ final class RelationCompiler {
     return List.copyOf(variables);
   }
 
+  /**
+   * Returns the inputs that are read twice, and all if a state that cannot be partitioned may make
+   * the stage start again in the private PostgreSQL.
+   */
+  private static Set<Integer> findRetainedInputs(Relation root) {
+    boolean mayRestart =
+        Relations.contains(
+            root,
+            operator ->
+                operator instanceof Relation.Window
+                    || (operator instanceof Relation.Aggregate aggregate
+                        && AggregateCompiler.hasUnboundedStates(aggregate)));
+    Set<Integer> seen = new HashSet<>();
+    Set<Integer> retained = new HashSet<>();
+    Relations.visit(
+        root,
+        operator -> {
+          if (operator instanceof Relation.Input input
+              && (mayRestart || !seen.add(input.index()))) {
+            retained.add(input.index());
+          }
+        });
+    return retained;
+  }
+
   /** The result has at least the {@code required} columns. */
   private Rows compileOperator(Relation relation, List<Variable> required, boolean isOrdered) {
     return switch (relation) {
       case Relation.Input(int index, var columns) -> {
         RowSource scan =
-            new SpoolScan(context, inputs.get(index), isOrdered && inputs.get(index).size() == 1);
+            new SpoolScan(
+                context,
+                inputs.get(index),
+                isOrdered && inputs.get(index).size() == 1,
+                retainedInputs.contains(index) ? List.of() : context.getFlow().getLeases(index));
         // A producer without columns has one of NULLs.
         yield new Rows(columns.isEmpty() ? projectRows(scan, List.of()) : scan, columns);
       }

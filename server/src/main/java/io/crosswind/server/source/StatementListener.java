@@ -1,6 +1,7 @@
 package io.crosswind.server.source;
 
 import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.server.concurrent.CancellationToken;
 
 /** Follows one statement through its gateway. */
 @FunctionalInterface
@@ -24,6 +25,9 @@ public interface StatementListener {
 
   /** Called before {@link #markRunning} if a chunked statement runs as an ordinary one. */
   default void markUnchunked() {}
+
+  /** Called before each further chunk, while the scan holds no slot for it. It may block. */
+  default void awaitDemand(CancellationToken cancellation) {}
 
   /** Called after each chunk of a chunked scan. */
   default void recordScanProgress(StageProgress.ScanProgress progress) {}

@@ -16,6 +16,7 @@ import io.crosswind.server.batch.LongVector;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.engine.runtime.StageFlow;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
@@ -68,7 +69,8 @@ class DisjunctiveJoinTest {
               15,
               null,
               "user",
-              Operation.Evaluate.MIN_STREAMED_ROW_COUNT);
+              Operation.Evaluate.MIN_STREAMED_ROW_COUNT,
+              StageFlow.createUnbounded());
       new CancellationToken()
           .runWithTimeout(
               30_000,

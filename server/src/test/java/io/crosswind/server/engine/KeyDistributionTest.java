@@ -18,8 +18,10 @@ import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.BatchCodec;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolFactory;
+import io.crosswind.server.batch.SpoolScope;
 import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.engine.runtime.StageFlow;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -71,9 +73,10 @@ class KeyDistributionTest {
     List<String> partitionedKeys = new ArrayList<>();
     try (var partitions =
         engine.startPartitioning(
-            createSpool(keys),
+            createSpool(keys).openLease(0),
             projection,
             "user",
+            new SpoolScope(),
             failure -> cancellation.cancel(QueryError.fromThrowable(failure)),
             cancellation)) {
       for (Spool partition : partitions.listSpools()) {
@@ -199,9 +202,10 @@ class KeyDistributionTest {
     var cancellation = new CancellationToken();
     try (var partitions =
         engine.startPartitioning(
-            createSpool(keys),
+            createSpool(keys).openLease(0),
             projection,
             "user",
+            new SpoolScope(),
             failure -> cancellation.cancel(QueryError.fromThrowable(failure)),
             cancellation)) {
       return partitions.listSpools().stream()
@@ -253,7 +257,8 @@ class KeyDistributionTest {
             15,
             null,
             "user",
-            0),
+            0,
+            StageFlow.createUnbounded()),
         batches::add,
         _ -> {},
         new CancellationToken());

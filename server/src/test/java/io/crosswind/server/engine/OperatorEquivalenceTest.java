@@ -30,6 +30,7 @@ import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.engine.runtime.Collations;
 import io.crosswind.server.engine.runtime.StageContext;
+import io.crosswind.server.engine.runtime.StageFlow;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.PostgresConnection;
@@ -435,7 +436,8 @@ class OperatorEquivalenceTest {
             postgresVersion,
             new PostgresCollations(createSupport()),
             "user",
-            0);
+            0,
+            StageFlow.createUnbounded());
     var cancellation = new CancellationToken();
     Set<Thread> busyThreads = ConcurrentHashMap.newKeySet();
     List<CompletableFuture<Void>> joins =
@@ -534,7 +536,8 @@ class OperatorEquivalenceTest {
             postgresVersion,
             new PostgresCollations(createSupport()),
             "user",
-            0),
+            0,
+            StageFlow.createUnbounded()),
         outputBatches::add,
         waitListener,
         cancellation);

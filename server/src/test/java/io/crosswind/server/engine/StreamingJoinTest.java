@@ -17,6 +17,7 @@ import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.engine.runtime.StageFlow;
 import io.crosswind.server.postgres.TestPostgres;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -60,7 +61,8 @@ class StreamingJoinTest {
               15,
               null,
               "user",
-              Operation.Evaluate.MIN_STREAMED_ROW_COUNT);
+              Operation.Evaluate.MIN_STREAMED_ROW_COUNT,
+              StageFlow.createUnbounded());
       Future<?> stage =
           executor.submit(() ->
               engine.runStage(

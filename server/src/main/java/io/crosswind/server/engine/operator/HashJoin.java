@@ -3,7 +3,6 @@ package io.crosswind.server.engine.operator;
 import com.google.common.collect.Sets;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.Spool;
-import io.crosswind.server.engine.key.Keys;
 import io.crosswind.server.engine.operator.JoinDefinition.Output;
 import io.crosswind.server.engine.runtime.BatchScan;
 import io.crosswind.server.engine.runtime.ConcurrentPartitioner;
@@ -31,15 +30,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Builds a table of the right input, or of the left one if that is much smaller or arrives first,
  * and streams the other input through it. Inputs that do not fit are partitioned by hash, and a
- * partition that is one frequent key is joined block by block. If the spill space has no room for
- * partitioned copies, the inputs are read once for each range of hashes.
+ * partition that is one frequent key is joined block by block.
  */
 public final class HashJoin implements RowSource {
   private static final int MAX_DEPTH = 3;
-  private static final int MAX_PASS_COUNT = 64;
-
-  /** No partitioning between nodes or within an operator has this seed. */
-  private static final int PASS_SEED = -1;
 
   /**
    * A complete left input becomes the table if it has at most this many times the right rows so
@@ -63,7 +57,7 @@ public final class HashJoin implements RowSource {
   private final RowSource right;
   private final int depth;
   private boolean hasStartedEarlyBuilds;
-  private boolean isPass;
+
   private @Nullable EarlyBuild earlyBuild;
 
   /** {@code depth} is the number of times that the inputs have already been partitioned. */
@@ -80,6 +74,9 @@ public final class HashJoin implements RowSource {
     this.left = left;
     this.right = right;
     this.depth = depth;
+    // The right input is read again if it turns out to be the larger one.
+    left.setRetained(false);
+    right.setRetained(true);
   }
 
   @Override
@@ -154,92 +151,27 @@ public final class HashJoin implements RowSource {
    */
   private void joinInputs(
       boolean isTableLeft, @Nullable EndOfDemand swapSignal, Consumer<Batch> sink) {
-    if (!tryJoinInOnePass(isTableLeft, swapSignal, sink)) {
-      joinInPasses(sink);
-    }
-  }
-
-  private void joinInPasses(Consumer<Batch> sink) {
-    // The inputs' own spools take their space first.
-    for (RowSource input : List.of(left, right)) {
-      if (input.getMaxRowCount() == Long.MAX_VALUE) {
-        input.produceRows(_ -> {});
-      }
-    }
-    int passCount =
-        (int) Math.clamp(Math.ceil(2 * context.computeDiskUsageRatio()), 1, MAX_PASS_COUNT);
-    for (int pass = 0; pass < passCount; pass++) {
-      var join =
-          new HashJoin(
-              context,
-              definition,
-              outputs,
-              selectPassRows(true, pass, passCount),
-              selectPassRows(false, pass, passCount),
-              0);
-      join.isPass = true;
-      join.produceRows(sink);
-    }
-  }
-
-  private RowSource selectPassRows(boolean isLeft, int pass, int passCount) {
-    return new MapOperator(
-        isLeft ? left : right,
-        batch -> {
-          long[] hashes = Keys.encodeRows(batch, definition.getKeys(isLeft)).computeHashes();
-          int[] rows =
-              PartitionedRows.groupRows(
-                  PartitionedRows.assignPartitions(hashes, PASS_SEED, passCount), passCount)[pass];
-          return batch.filterRows(rows, rows.length);
-        });
-  }
-
-  /** Returns false, before any output, if the partitions could fill the spill space. */
-  private boolean tryJoinInOnePass(
-      boolean isTableLeft, @Nullable EndOfDemand swapSignal, Consumer<Batch> sink) {
     RowSource probeInput = isTableLeft ? right : left;
-    boolean mayUsePasses =
-        depth == 0
-            && !isPass
-            && !definition.leftKeys().isEmpty()
-            && left.isRescannable()
-            && right.isRescannable();
-    var diskSignal = new EndOfDemand();
+    right.setRetained(swapSignal != null);
     try (var collector =
             new RowCollector(context, definition.getKeys(isTableLeft), depth, Integer.MAX_VALUE);
         var probeRows =
             new ConcurrentPartitioner(
-                context, probeInput, definition.getKeys(!isTableLeft), depth, mayUsePasses)) {
-      try {
-        (isTableLeft ? left : right)
-            .produceRows(batch -> {
-              collector.addBatch(batch);
-              if (swapSignal != null && shouldStreamRight(collector) && probeRows.tryAbandon()) {
-                throw swapSignal;
-              }
-              if (depth == 0 && collector.isPartitioned()) {
-                probeRows.start();
-                if (mayUsePasses && context.isDiskHalfFull()) {
-                  throw diskSignal;
-                }
-              }
-            });
-      } catch (EndOfDemand signal) {
-        if (!signal.equals(diskSignal)) {
-          throw signal;
-        }
-        collector.discardRows();
-        probeRows.discardRows();
-        probeRows.awaitDriver();
-        return false;
-      }
+                context, probeInput, definition.getKeys(!isTableLeft), depth)) {
+      (isTableLeft ? left : right)
+          .produceRows(batch -> {
+            collector.addBatch(batch);
+            if (swapSignal != null && shouldStreamRight(collector) && probeRows.tryAbandon()) {
+              throw swapSignal;
+            }
+            if (depth == 0 && collector.isPartitioned() && probeRows.tryStart()) {
+              right.setRetained(false);
+            }
+          });
+
       List<Spool> partitions = collector.finishPartitions();
       if (partitions != null) {
-        PartitionedRows probePartitions = probeRows.finish();
-        if (probeRows.hasDiscardedRows()) {
-          return false;
-        }
-        joinPartitions(partitions, isTableLeft, probePartitions, sink);
+        joinPartitions(partitions, isTableLeft, probeRows.finish(), sink);
       } else if (!isTableLeft && isLeftSmaller(collector.getRowCount())) {
         new HashJoin(
                 context,
@@ -252,7 +184,6 @@ public final class HashJoin implements RowSource {
       } else if (collector.getRowCount() > 0 || returnsUnmatchedRows(!isTableLeft)) {
         joinInMemory(collector.listBatches(), isTableLeft, probeInput, outputs, sink);
       }
-      return true;
     }
   }
 
@@ -373,7 +304,7 @@ public final class HashJoin implements RowSource {
 
   private void joinBlocksOfInput(
       boolean isTableLeft, Set<Output> selectedOutputs, Consumer<Batch> sink) {
-    Spool spool = ((SpoolScan) (isTableLeft ? left : right)).spools().getFirst();
+    Spool spool = ((SpoolScan) (isTableLeft ? left : right)).listSpools().getFirst();
     Deque<Spool.Morsel> morsels = new ArrayDeque<>(spool.readTail(0).morsels());
     while (!morsels.isEmpty()) {
       try (MemoryReservation memory = context.createReservation()) {

@@ -51,6 +51,11 @@ public record MapOperator(RowSource input, UnaryOperator<Batch> function, int ne
   }
 
   @Override
+  public void setRetained(boolean isRetained) {
+    input.setRetained(isRetained);
+  }
+
+  @Override
   public void onCompletion(LongConsumer action) {
     input.onCompletion(action);
   }
@@ -61,8 +66,8 @@ public record MapOperator(RowSource input, UnaryOperator<Batch> function, int ne
   }
 
   @Override
-  public RowSource sliceRows(SpoolPosition start, @Nullable SpoolPosition end) {
-    return new MapOperator(input.sliceRows(start, end), function, newColumnCount);
+  public RowSource sliceRows(SpoolPosition start, @Nullable SpoolPosition end, boolean isLast) {
+    return new MapOperator(input.sliceRows(start, end, isLast), function, newColumnCount);
   }
 
   @Override

@@ -82,7 +82,7 @@ public record SampleSort(StageContext context, RowSource input, List<KeyColumn> 
             2 * bounds.getRowCount() + 1,
             batch -> bounds.findPositions(Keys.encodeRows(batch, keys)),
             UnaryOperator.identity())) {
-      new SpoolScan(context, rows).produceRows(ranges::addBatch);
+      SpoolScan.createLastScan(context, rows, false).produceRows(ranges::addBatch);
       context.runTask(rows.getRowCount(), ranges::finish);
       rows.close();
       List<Spool> spools = ranges.listSpools();

@@ -38,6 +38,8 @@ public record StreamingJoin(
 
   @Override
   public void produceRows(Consumer<Batch> sink) {
+    left.setRetained(true);
+    right.setRetained(true);
     long minRowCount = context.scaleThreshold(MIN_ROW_COUNT);
     Positions next =
         left.findArrivedRows().isEmpty() || right.findArrivedRows().isEmpty()
@@ -57,7 +59,7 @@ public record StreamingJoin(
               GROWTH_FACTOR * joined.right().rowCount(),
               0);
     }
-    joinRound(joined, null, sink);
+    joinRemainder(joined, sink);
   }
 
   /** Returns null as soon as one input is complete, from which point a hash join streams. */
@@ -86,8 +88,8 @@ public record StreamingJoin(
     var signal = new EndOfDemand();
     try {
       joinRows(
-          left.sliceRows(start.left(), end.left()),
-          right.sliceRows(start.right(), end.right()),
+          left.sliceRows(start.left(), end.left(), false),
+          right.sliceRows(start.right(), end.right(), false),
           batch -> {
             if ((double) pairCount.addAndGet(batch.rowCount()) >= minPairCount) {
               throw signal;
@@ -102,20 +104,37 @@ public record StreamingJoin(
     }
   }
 
-  /** Returns the pairs up to {@code end}, or all, without those up to {@code joined}. */
-  private void joinRound(Positions joined, @Nullable Positions end, Consumer<Batch> sink) {
+  /** Returns the pairs up to {@code end}, without those up to {@code joined}. */
+  private void joinRound(Positions joined, Positions end, Consumer<Batch> sink) {
     Positions start = joined.toStart();
-    SpoolPosition rightEnd = end == null ? null : end.right();
     joinRows(
-        left.sliceRows(joined.left(), end == null ? null : end.left()),
-        right.sliceRows(start.right(), rightEnd),
+        left.sliceRows(joined.left(), end.left(), false),
+        right.sliceRows(start.right(), end.right(), false),
         sink);
     if (joined.left().rowCount() > 0) {
       joinRows(
-          left.sliceRows(start.left(), joined.left()),
-          right.sliceRows(joined.right(), rightEnd),
+          left.sliceRows(start.left(), joined.left(), false),
+          right.sliceRows(joined.right(), end.right(), false),
           sink);
     }
+  }
+
+  /** One input is complete. The last join reads all of it, and streams the other input's rest. */
+  private void joinRemainder(Positions joined, Consumer<Batch> sink) {
+    Positions start = joined.toStart();
+    boolean isLeftComplete = left.getMaxRowCount() != Long.MAX_VALUE;
+    joinRows(
+        isLeftComplete
+            ? left.sliceRows(joined.left(), null, false)
+            : left.sliceRows(start.left(), joined.left(), false),
+        isLeftComplete
+            ? right.sliceRows(start.right(), joined.right(), false)
+            : right.sliceRows(joined.right(), null, false),
+        sink);
+    joinRows(
+        left.sliceRows(isLeftComplete ? start.left() : joined.left(), null, true),
+        right.sliceRows(isLeftComplete ? joined.right() : start.right(), null, true),
+        sink);
   }
 
   private void joinRows(RowSource leftRows, RowSource rightRows, Consumer<Batch> sink) {

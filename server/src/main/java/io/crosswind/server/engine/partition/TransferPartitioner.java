@@ -20,6 +20,9 @@ import java.util.stream.LongStream;
 
 /** Applies a {@link Partitioning}. Thread-safe. */
 public final class TransferPartitioner {
+  /** No partitioning between nodes or within an operator has this seed. */
+  private static final int PASS_SEED = -1;
+
   private final Partitioning partitioning;
   private final List<Integer> columns;
   private final List<KeyColumn> keys;
@@ -56,6 +59,22 @@ public final class TransferPartitioner {
    * index.
    */
   public void labelRows(Batch batch, Consumer<Batch> sink) {
+    int passCount = partitioning.passCount();
+    if (passCount == 1) {
+      labelPassRows(batch, sink);
+      return;
+    }
+    int[] passes =
+        PartitionedRows.assignPartitions(
+            Keys.encodeRows(batch, keys).computeHashes(), PASS_SEED, passCount);
+    int[] rows = PartitionedRows.groupRows(passes, passCount)[partitioning.passIndex()];
+    if (rows.length > 0) {
+      labelPassRows(batch.filterRows(rows, rows.length), sink);
+    }
+  }
+
+  private void labelPassRows(Batch batch, Consumer<Batch> sink) {
+
     Batch projected = batch.selectColumns(columns);
     if (partitioning.method() == Partitioning.Method.INDEX) {
       sink.accept(projected.appendColumns(List.of(batch.vectors().get(keys.getFirst().index()))));

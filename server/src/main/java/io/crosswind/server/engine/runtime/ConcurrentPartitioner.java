@@ -16,23 +16,14 @@ public final class ConcurrentPartitioner implements AutoCloseable {
   private final RowSource input;
   private final List<KeyColumn> keys;
   private final int depth;
-  private final boolean mayDiscardRows;
+
   private volatile CompletableFuture<Void> completion = CompletableFuture.completedFuture(null);
   private @Nullable PartitionedRows partitions;
   private boolean isAbandoned;
-  private volatile boolean isDiscarded;
 
-  /**
-   * Reads nothing yet. {@code depth} is that of {@link PartitionedRows#createForOperator}. If
-   * {@code mayDiscardRows}, it stops when the spill space is half full.
-   */
+  /** Reads nothing yet. {@code depth} is that of {@link PartitionedRows#createForOperator}. */
   public ConcurrentPartitioner(
-      StageContext context,
-      RowSource input,
-      List<KeyColumn> keys,
-      int depth,
-      boolean mayDiscardRows) {
-    this.mayDiscardRows = mayDiscardRows;
+      StageContext context, RowSource input, List<KeyColumn> keys, int depth) {
     this.context = context;
     this.input = input;
     this.keys = keys;
@@ -40,30 +31,21 @@ public final class ConcurrentPartitioner implements AutoCloseable {
   }
 
   /**
-   * Starts to read the input, unless that has started or been abandoned. A failure ends the stage.
+   * Starts to read the input, and returns false if that has started or been abandoned before. A
+   * failure ends the stage.
    */
-  public synchronized void start() {
-    if (partitions == null && !isAbandoned) {
-      PartitionedRows rows = PartitionedRows.createForOperator(context, keys, depth);
-      partitions = rows;
-      completion =
-          context.startDriver(() -> {
-            try {
-              input.produceRows(batch -> {
-                if (isDiscarded) {
-                  throw new EndOfDemand();
-                }
-                rows.addBatch(batch);
-                if (mayDiscardRows && context.isDiskHalfFull()) {
-                  discardRows();
-                }
-              });
-              context.runTask(Integer.MAX_VALUE, rows::finish);
-            } catch (EndOfDemand _) {
-              rows.close();
-            }
-          });
+  public synchronized boolean tryStart() {
+    if (partitions != null || isAbandoned) {
+      return false;
     }
+    PartitionedRows rows = PartitionedRows.createForOperator(context, keys, depth);
+    partitions = rows;
+    completion =
+        context.startDriver(() -> {
+          input.produceRows(rows::addBatch);
+          context.runTask(Integer.MAX_VALUE, rows::finish);
+        });
+    return true;
   }
 
   /** Returns whether the input is unread, and then leaves it so. */
@@ -72,26 +54,11 @@ public final class ConcurrentPartitioner implements AutoCloseable {
     return isAbandoned;
   }
 
-  /** Stops reading at the next batch. */
-  public void discardRows() {
-    isDiscarded = true;
-  }
-
-  /** Returns whether the result of {@link #finish} lacks rows. */
-  public boolean hasDiscardedRows() {
-    return isDiscarded;
-  }
-
   /** Waits for the partitions of all rows. Only the main driver calls this. */
   public PartitionedRows finish() {
-    start();
-    awaitDriver();
-    return Objects.requireNonNull(findPartitions());
-  }
-
-  /** Waits until the input is no longer being read. Only the main driver calls this. */
-  public void awaitDriver() {
+    var _ = tryStart();
     context.awaitDriver(completion);
+    return Objects.requireNonNull(findPartitions());
   }
 
   /** The input is unfinished only if the main driver has failed. */

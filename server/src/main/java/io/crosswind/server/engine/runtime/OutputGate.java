@@ -3,7 +3,6 @@ package io.crosswind.server.engine.runtime;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.Spool;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +70,7 @@ public final class OutputGate implements AutoCloseable {
     try (Spool rows = takeRows()) {
       if (rows != null) {
         rows.finish();
-        new SpoolScan(context, List.of(rows), true).produceRows(target);
+        SpoolScan.createLastScan(context, rows, true).produceRows(target);
       }
     }
   }

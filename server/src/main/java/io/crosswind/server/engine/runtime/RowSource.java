@@ -19,10 +19,19 @@ public interface RowSource {
     return Long.MAX_VALUE;
   }
 
-  /** Returns whether {@link #produceRows} may be stopped and called again, at little cost. */
+  /**
+   * Returns whether {@link #produceRows} may be stopped and called again, at little cost. That
+   * requires {@link #setRetained} before the first call.
+   */
   default boolean isRescannable() {
     return false;
   }
+
+  /**
+   * Rows that are not retained may be released as they are read, so the running call of {@link
+   * #produceRows} is the last, or else the next one. Any thread may call this.
+   */
+  default void setRetained(boolean isRetained) {}
 
   /**
    * Passes {@link #getMaxRowCount} to {@code action}, which must take no lock, once all rows have
@@ -47,8 +56,10 @@ public interface RowSource {
    * Returns the rows between two results of {@link #findArrivedRows}.
    *
    * @param end null for all rows after {@code start}
+   * @param isLast whether no slice is read after this one, whose {@link #setRetained} then applies
+   *     to the whole source
    */
-  default RowSource sliceRows(SpoolPosition start, @Nullable SpoolPosition end) {
+  default RowSource sliceRows(SpoolPosition start, @Nullable SpoolPosition end, boolean isLast) {
     throw new UnsupportedOperationException(getClass() + " has no positions");
   }
 }

@@ -1,7 +1,6 @@
 package io.crosswind.server.engine.runtime;
 
 import io.crosswind.planner.error.QueryError;
-import io.crosswind.server.batch.ByteBudget;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -30,6 +29,7 @@ public final class StageContext implements TaskRunner {
   private final CancellationToken cancellation;
   private final WaitListener waitListener;
   private final ForcedSpills forcedSpills;
+  private final StageFlow flow;
   private final AtomicLong submittedRowCount = new AtomicLong();
   private final StageDebt debt = new StageDebt(System.nanoTime());
   private int activeDriverCount = 1;
@@ -46,7 +46,9 @@ public final class StageContext implements TaskRunner {
       String user,
       CancellationToken cancellation,
       WaitListener waitListener,
-      ForcedSpills forcedSpills) {
+      ForcedSpills forcedSpills,
+      StageFlow flow) {
+    this.flow = flow;
     this.forcedSpills = forcedSpills;
     this.pool = pool;
     this.spoolFactory = spoolFactory;
@@ -61,19 +63,27 @@ public final class StageContext implements TaskRunner {
 
   public Spool createSpool() {
     return forcedSpills.spillsSpools()
-        ? spoolFactory.createDiskSpool(user)
-        : spoolFactory.createSpool(user);
+        ? spoolFactory.createDiskSpool(user, flow.scope())
+        : spoolFactory.createSpool(user, flow.scope());
   }
 
-  /** Returns the spill space that the user occupies, divided by what is left to that user. */
-  public double computeDiskUsageRatio() {
-    ByteBudget budget = spoolFactory.getDiskBudget(user);
-    long usedByteCount = budget.getUsedByteCount();
-    return (double) usedByteCount / (double) Math.max(1, budget.getMaxByteCount() - usedByteCount);
+  public StageFlow getFlow() {
+    return flow;
   }
 
-  public boolean isDiskHalfFull() {
-    return computeDiskUsageRatio() > 1;
+  /** Waits while the readers of an output are far behind. Only a driver calls this. */
+  void awaitDemand() {
+    for (Spool output : flow.outputs()) {
+      CompletableFuture<Boolean> end = output.findBackpressure();
+      if (end != null) {
+        changeActiveDriverCount(-1);
+        try {
+          cancellation.await(end);
+        } finally {
+          changeActiveDriverCount(1);
+        }
+      }
+    }
   }
 
   /** Returns the size from which an operator divides its work; a test lowers {@code threshold}. */

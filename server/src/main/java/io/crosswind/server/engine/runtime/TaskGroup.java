@@ -23,6 +23,7 @@ final class TaskGroup implements AutoCloseable {
   /** Waits while {@code maxTaskCount} tasks are unfinished. Throws an earlier task's failure. */
   void submitTask(boolean isInline, Runnable action) {
     throwIfFailed();
+    context.awaitDemand();
     permits.acquireUninterruptibly();
     context.startTask(isInline, () -> runAction(action));
   }

@@ -74,6 +74,7 @@ final class DataErrorRetry {
             disabledRewrites,
             options.randomPlanSeed(),
             options.forceSwitches(),
-            options.assumedConditions()));
+            options.assumedConditions(),
+            options.passCount()));
   }
 }

@@ -4,6 +4,7 @@ import io.crosswind.planner.adaptive.PlanSwitch;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.balancing.RebindOffer;
@@ -228,6 +229,10 @@ final class Execution {
     learning.run();
   }
 
+  synchronized ExecutionProgress getProgress() {
+    return graph.getProgress(System.nanoTime());
+  }
+
   /** Simulates the rest of the current plan. */
   synchronized double predictRemainingSeconds() {
     return isStopped
@@ -289,6 +294,7 @@ final class Execution {
     if (isStopped
         || runningPlan.hasFixedShape()
         || hedgeRace.isRunning()
+        || recovery.hasReleasedRows()
         || recovery.hasPendingFailure()) {
       return;
     }
@@ -348,7 +354,7 @@ final class Execution {
     }
 
     // The cost model has no node that is down, so a review would abandon its work.
-    if (dispatcher.isAwaitingWorker()) {
+    if (dispatcher.isAwaitingWorker() || (recovery.hasReleasedRows() && !hedgeRace.isRunning())) {
       return Optional.empty();
     }
     return hedgeRace.isRunning()

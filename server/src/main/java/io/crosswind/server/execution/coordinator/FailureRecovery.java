@@ -14,6 +14,7 @@ import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.server.execution.worker.WorkerReport;
 import io.crosswind.server.query.AnalyzedQuery;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -52,6 +53,10 @@ final class FailureRecovery {
   /** The guards that have failed in the current plan. The replicas of one count once. */
   private final Set<Long> failedGuardIds = new LinkedHashSet<>();
 
+  /** The nodes that drop rows once they are read, so that no other plan can use their stages. */
+  private final Set<String> releasingNodes = new HashSet<>();
+
+  private boolean hasMissedReleasedRows;
   private @Nullable QueryError unrecoveredError;
   private @Nullable String changedSource;
 
@@ -82,12 +87,20 @@ final class FailureRecovery {
     return hasLostNode;
   }
 
+  /** Returns whether a switch could need rows that are gone. */
+  boolean hasReleasedRows() {
+    return !releasingNodes.isEmpty();
+  }
+
   Optional<String> findChangedSource() {
     return Optional.ofNullable(changedSource);
   }
 
   /** Handles the failures that {@code report}, which has been applied to the graph, contains. */
   void inspectReport(String node, WorkerReport report) {
+    if (report.releasesRows()) {
+      releasingNodes.add(node);
+    }
     if (report.version() == WorkerReport.LOST_VERSION) {
       handleNodeLoss(node, "lost its part of the query");
     }
@@ -109,6 +122,7 @@ final class FailureRecovery {
     dispatcher.checkWorkers().forEach(node -> handleNodeLoss(node, "failed or is unreachable"));
     // Until a row has left, a retry is always possible, so a wrong suspicion costs only time.
     if (!runningPlan.hasFixedShape()
+        && !hasReleasedRows()
         && replacementCount < MAX_REPLACEMENT_COUNT
         && !retryBudget.isExhausted()) {
       for (String node : dispatcher.listReplaceableWorkers()) {
@@ -140,6 +154,11 @@ final class FailureRecovery {
       return Optional.empty();
     }
     dispatcher.removeLostNodes().forEach(graph::discardNode);
+    // Under a fixed shape, a source may move without any stage that reads released rows.
+    if (hasMissedReleasedRows || !runningPlan.hasFixedShape()) {
+      releasingNodes.forEach(graph::discardNode);
+    }
+    hasMissedReleasedRows = false;
     hasLostNode = false;
     failedGuardIds.clear();
     CostModel costModel = services.telemetry().getCostModel();
@@ -252,6 +271,7 @@ final class FailureRecovery {
   }
 
   private void handleStageError(StageEntry entry, QueryError error) {
+    hasMissedReleasedRows |= error.cause() == QueryError.Cause.RELEASED_ROWS;
     if (error.cause() == QueryError.Cause.LIBRARY_MISMATCH) {
       services.nodeCompatibility().recordLibraryMismatch(entry.stage.site().node());
     }
@@ -292,7 +312,8 @@ final class FailureRecovery {
 
   private void excludeServer(StageEntry entry, QueryError error) {
     if (entry.stage.site() instanceof Site.Server server
-        && !error.sqlState().equals(WorkerReport.SNAPSHOT_RELEASED)) {
+        && !error.sqlState().equals(WorkerReport.SNAPSHOT_RELEASED)
+        && error.cause() != QueryError.Cause.RELEASED_ROWS) {
       graph.excludeServer(server.server());
       retriableServers.remove(server.server());
       includeOldestRetriableServer(server.source());

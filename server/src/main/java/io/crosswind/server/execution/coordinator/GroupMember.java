@@ -2,6 +2,7 @@ package io.crosswind.server.execution.coordinator;
 
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -101,6 +102,7 @@ final class GroupMember implements QueryWork {
         run.execution(),
         services.worker(),
         isPrinted,
+        run.memberCount() == 1,
         cancellation,
         morsels -> {
           if (hasConfirmedProofs && request.submitter().maxStalenessMillis() > 0) {
@@ -134,6 +136,14 @@ final class GroupMember implements QueryWork {
         .findRun()
         .map(run -> run.execution().summarize(request.receivedNanos(), lastReports != null))
         .orElse(ExecutionSummary.EMPTY);
+  }
+
+  @Override
+  public ExecutionProgress getProgress() {
+    return group
+        .findRun()
+        .map(run -> run.execution().getProgress())
+        .orElse(ExecutionProgress.NOT_STARTED);
   }
 
   @Override

@@ -209,6 +209,7 @@ record PlannedQuery(
   /** Returns whether the coordinator may leave the first plan when nothing has failed. */
   boolean allowsSwitches(PlannerConfig config) {
     PlannerOptions options = request.options();
-    return options.forceSwitches() || (config.reoptimization() && options.randomPlanSeed() == 0);
+    return options.forceSwitches()
+        || (config.reoptimization() && options.randomPlanSeed() == 0 && options.passCount() == 1);
   }
 }

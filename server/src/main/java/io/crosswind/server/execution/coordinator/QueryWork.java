@@ -1,6 +1,7 @@
 package io.crosswind.server.execution.coordinator;
 
 import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.execution.worker.Assignment;
@@ -32,6 +33,10 @@ sealed interface QueryWork permits GroupMember, CacheHit {
   BatchSource openResult(boolean isPrinted, CancellationToken cancellation);
 
   ExecutionSummary summarize();
+
+  default ExecutionProgress getProgress() {
+    return ExecutionProgress.NOT_STARTED;
+  }
 
   /** Returns the fraction of the summary's work that this query accounts for. */
   double getWorkShare();

@@ -4,6 +4,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.Spool;
+import io.crosswind.server.batch.SpoolLease;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.execution.worker.ResultDecoder;
 import io.crosswind.server.execution.worker.SpoolUnion;
@@ -35,6 +36,7 @@ final class ResultReader implements BatchSource {
   private final Consumer<List<Spool.Morsel>> wholeResultListener;
   private final Runnable largeResultListener;
   private final boolean isPrinted;
+  private final boolean isOnlyReader;
   private @Nullable BatchSource source;
 
   /** The first batches of some streams, and whether they are all. */
@@ -42,18 +44,20 @@ final class ResultReader implements BatchSource {
 
   /** If {@code isPrinted}, the rows are converted to text; see {@link ResultDecoder}. */
   ResultReader(Execution execution, Worker worker, boolean isPrinted) {
-    this(execution, worker, isPrinted, new CancellationToken(), _ -> {}, () -> {});
+    this(execution, worker, isPrinted, true, new CancellationToken(), _ -> {}, () -> {});
   }
 
   /**
-   * {@code queryCancellation} stops this reader, and no other of the execution. {@code
-   * wholeResultListener} gets a result that is small enough to be withheld whole. {@code
-   * largeResultListener} runs, and may block, before any but a very small result is decoded.
+   * If {@code isOnlyReader}, rows may be released once it has read them. {@code queryCancellation}
+   * stops this reader, and no other of the execution. {@code wholeResultListener} gets a result
+   * that is small enough to be withheld whole. {@code largeResultListener} runs, and may block,
+   * before any but a very small result is decoded.
    */
   ResultReader(
       Execution execution,
       Worker worker,
       boolean isPrinted,
+      boolean isOnlyReader,
       CancellationToken queryCancellation,
       Consumer<List<Spool.Morsel>> wholeResultListener,
       Runnable largeResultListener) {
@@ -61,6 +65,7 @@ final class ResultReader implements BatchSource {
     this.wholeResultListener = wholeResultListener;
     this.queryCancellation = queryCancellation;
     this.isPrinted = isPrinted;
+    this.isOnlyReader = isOnlyReader;
     this.execution = execution;
     this.worker = worker;
     readerCancellation = addQueryCancellation(execution.getCancellation());
@@ -106,17 +111,25 @@ final class ResultReader implements BatchSource {
   }
 
   /** With the shape fixed, {@code index} is the same part of the result under every plan. */
-  private CompletableFuture<Spool> pinStream(int index) {
+  private CompletableFuture<SpoolUnion.Member> pinStream(int index) {
     return CompletableFuture.supplyAsync(
         () -> openCurrent(view -> tryPinStream(view, index)), Thread::startVirtualThread);
   }
 
-  private @Nullable Spool tryPinStream(ResultView view, int index) {
+  private SpoolUnion.@Nullable Member tryPinStream(ResultView view, int index) {
     List<Integer> streamIds = List.of(view.streamIds().get(index));
     var _ = readPrefix(streamIds, addQueryCancellation(view.cancellation()));
-    return execution.pinStreams(view, List.of(index), readerCancellation)
-        ? worker.getSpools(execution.getId(), streamIds, readerCancellation).getFirst()
-        : null;
+    if (!execution.pinStreams(view, List.of(index), readerCancellation)) {
+      return null;
+    }
+    if (!isOnlyReader) {
+      return SpoolUnion.Member.createRetained(
+          worker.getSpools(execution.getId(), streamIds, readerCancellation).getFirst());
+    }
+    SpoolLease lease =
+        worker.openLease(execution.getId(), streamIds.getFirst(), readerCancellation);
+    var _ = readerCancellation.onCancel(lease::close);
+    return new SpoolUnion.Member(lease.getSpool(), lease::markRead);
   }
 
   /** Returns a token that fires with {@code token} or with the query's. */
@@ -133,6 +146,7 @@ final class ResultReader implements BatchSource {
     var rows =
         new SpoolUnion(
             worker.getSpools(execution.getId(), streamIds, cancellation).stream()
+                .map(SpoolUnion.Member::createRetained)
                 .map(CompletableFuture::completedFuture)
                 .toList(),
             cancellation);

@@ -5,6 +5,7 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.EncodedBatch;
 import io.crosswind.server.batch.Spool;
+import io.crosswind.server.concurrent.CancellationToken;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -62,9 +63,10 @@ public final class InboundStream {
   }
 
   /** Receives a stream whose producer is on this node. */
-  public void receiveAll(BatchSource source) {
+  public void receiveAll(BatchSource source, CancellationToken cancellation) {
     for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
       spool.append(batch);
+      spool.awaitDemand(cancellation);
     }
     spool.finish();
   }

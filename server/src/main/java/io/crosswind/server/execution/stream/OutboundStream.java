@@ -5,8 +5,10 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.EncodedBatch;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.telemetry.Telemetry;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -23,6 +25,11 @@ public final class OutboundStream {
 
   /** A stream's first bytes go ahead of long streams in the send window. */
   private static final long SHORT_STREAM_WIRE_BYTES = 256 * 1024;
+
+  /** Under backpressure, empty chunks ask for the target's state, at intervals that double. */
+  private static final long MIN_POLL_MILLIS = 20;
+
+  private static final long MAX_POLL_MILLIS = 320;
 
   private final long executionId;
   private final int streamId;
@@ -76,6 +83,32 @@ public final class OutboundStream {
     }
   }
 
+  /** Returns the next sequence number after the empty chunks that this has sent. */
+  private int awaitDemand(int firstSequence) {
+    int sequence = firstSequence;
+    for (long millis = MIN_POLL_MILLIS;
+        flow.hasBackpressure;
+        millis = Math.min(2 * millis, MAX_POLL_MILLIS)) {
+      cancellation.await(resumption);
+      var chunk =
+          new StreamChunk(
+              executionId,
+              streamId,
+              sequence++,
+              false,
+              List.of(),
+              Map.of(),
+              null,
+              StreamChunk.Content.WHOLE_BATCHES,
+              0);
+      cancellation.await(window.sendChunk(chunk, /* isShortStream= */ true, flow));
+      cancellation.await(
+          Timeouts.completeOnTimeout(
+              new CompletableFuture<Boolean>(), true, Duration.ofMillis(millis)));
+    }
+    return sequence;
+  }
+
   /** Returns once the last chunk is in the window, which resends it until it is acknowledged. */
   public void sendAll(BatchSource source, Supplier<Map<Site, SnapshotReport>> snapshots) {
     long sentByteCount = 0;
@@ -83,6 +116,7 @@ public final class OutboundStream {
     int sequence = 0;
     Set<Site> sentSites = new HashSet<>();
     while (!isLast) {
+      sequence = awaitDemand(sequence);
       List<EncodedBatch> encodedBatches = new ArrayList<>();
       long textByteCount = 0;
       while (textByteCount < MIN_CHUNK_TEXT_BYTES && !isLast) {

@@ -77,6 +77,7 @@ final class SendWindow {
     private final Link link;
     private final CancellationToken cancellation;
     private boolean hasSent;
+    volatile boolean hasBackpressure;
     private @Nullable String firstRelay;
     private @Nullable RouteChange routeChange;
 
@@ -185,6 +186,7 @@ final class SendWindow {
     if (pending == null) {
       return;
     }
+    pending.flow.hasBackpressure = ack.hasBackpressure();
     lastProgressNanos = nanoClock.getAsLong();
     for (Copy copy : pending.copies) {
       // A small chunk has its own connection, and says nothing about the others.

@@ -66,8 +66,12 @@ public record StreamChunk(
   /** Identifies a chunk. */
   public record Id(long executionId, int streamId, int sequence) {}
 
-  /** Confirms that the target has spooled a chunk. */
-  public record Ack(Id id, int copyNumber) {}
+  /**
+   * Confirms that the target has spooled a chunk.
+   *
+   * @param hasBackpressure whether the stream's readers are far behind, so that it should pause
+   */
+  public record Ack(Id id, int copyNumber, boolean hasBackpressure) {}
 
   /** The batches of one chunk. */
   record Payload(List<EncodedBatch> batches, Content content) {}
@@ -117,8 +121,8 @@ public record StreamChunk(
     return new Id(executionId, streamId, sequence);
   }
 
-  public Ack createAck() {
-    return new Ack(getId(), copyNumber);
+  public Ack createAck(boolean hasBackpressure) {
+    return new Ack(getId(), copyNumber, hasBackpressure);
   }
 
   StreamChunk createCopy(int number, @Nullable RouteChange change, @Nullable String copyRelay) {

@@ -5,6 +5,7 @@
  * moves to a relay, or survives a broken connection, without repeating acknowledged data.
  *
  * <p>Invariant: the receiver appends each sequence number exactly once, in order. It never waits
- * for its consumer; the spool spills to disk.
+ * for its consumer: the spool spills to disk, and its backpressure reaches the sender in the
+ * acknowledgements.
  */
 package io.crosswind.server.execution.stream;

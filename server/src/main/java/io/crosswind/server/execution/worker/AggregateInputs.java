@@ -72,7 +72,7 @@ final class AggregateInputs {
   }
 
   private static void watchFirstRow(Spool spool, CompletableFuture<Boolean> hasRow) {
-    CompletableFuture<Boolean> nextChange = spool.readNext(0).nextChange();
+    CompletableFuture<Boolean> nextChange = spool.findNextChange();
     if (spool.getRowCount() > 0) {
       hasRow.complete(true);
     } else if (nextChange != null) {

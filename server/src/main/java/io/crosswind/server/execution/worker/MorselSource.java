@@ -12,4 +12,7 @@ public interface MorselSource {
   default Spool.@Nullable Morsel pollMorsel() {
     return takeMorsel();
   }
+
+  /** Declares that the oldest batch that has not been released will not be decoded again. */
+  default void releaseMorsel() {}
 }

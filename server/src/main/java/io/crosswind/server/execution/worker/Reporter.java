@@ -1,6 +1,7 @@
 package io.crosswind.server.execution.worker;
 
 import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.server.batch.SpoolScope;
 import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.exchange.Exchange;
@@ -32,7 +33,8 @@ final class Reporter {
       int version,
       List<StageRun> runs,
       List<InboundStream> inboundStreams,
-      List<OutboundStream> outboundStreams) {}
+      List<OutboundStream> outboundStreams,
+      SpoolScope scope) {}
 
   private final long executionId;
   private final String coordinator;
@@ -143,7 +145,8 @@ final class Reporter {
                 nowNanos,
                 stages,
                 streams,
-                unreachableNodes),
+                unreachableNodes,
+                state.scope().isReleasing()),
             Exchange.Priority.CONTROL);
   }
 

@@ -83,6 +83,7 @@ public final class ResultDecoder implements BatchSource {
     Batch slice = batch.sliceRows(startRow, nextRow);
     if (nextRow == batch.rowCount()) {
       pendingBatches.remove();
+      morsels.releaseMorsel();
       nextRow = 0;
     }
     return slice;

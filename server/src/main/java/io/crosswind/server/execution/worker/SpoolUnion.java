@@ -2,10 +2,12 @@ package io.crosswind.server.execution.worker;
 
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the batches of several growing spools in turn, without decoding them. Not thread-safe. */
@@ -16,12 +18,20 @@ public final class SpoolUnion implements MorselSource {
   private final Queue<Cursor> changedCursors = new ConcurrentLinkedQueue<>();
 
   private volatile CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
+  private final Queue<Runnable> releases = new ArrayDeque<>();
   private int openCursorCount;
 
-  private record Cursor(CompletableFuture<Spool> spool, int nextIndex) {}
+  /** {@code onRelease} gets the index of each batch that is no longer needed. */
+  public record Member(Spool spool, IntConsumer onRelease) {
+    public static Member createRetained(Spool spool) {
+      return new Member(spool, _ -> {});
+    }
+  }
+
+  private record Cursor(CompletableFuture<Member> member, int nextIndex) {}
 
   /** Each of {@code spools} is read from the moment at which it is available. */
-  public SpoolUnion(List<CompletableFuture<Spool>> spools, CancellationToken cancellation) {
+  public SpoolUnion(List<CompletableFuture<Member>> spools, CancellationToken cancellation) {
     this.cancellation = cancellation;
     openCursorCount = spools.size();
     spools.forEach(spool -> watchCursor(new Cursor(spool, 0), spool));
@@ -44,9 +54,12 @@ public final class SpoolUnion implements MorselSource {
   public Spool.@Nullable Morsel pollMorsel() {
     cancellation.throwIfCancelled();
     for (Cursor cursor = changedCursors.poll(); cursor != null; cursor = changedCursors.poll()) {
-      Spool.Tail tail = cancellation.await(cursor.spool()).readNext(cursor.nextIndex());
+      Member member = cancellation.await(cursor.member());
+      int index = cursor.nextIndex();
+      Spool.Tail tail = member.spool().readNext(index);
       if (!tail.morsels().isEmpty()) {
-        changedCursors.add(new Cursor(cursor.spool(), cursor.nextIndex() + 1));
+        changedCursors.add(new Cursor(cursor.member(), index + 1));
+        releases.add(() -> member.onRelease().accept(index));
         return tail.morsels().getFirst();
       }
       if (tail.nextChange() == null) {
@@ -56,6 +69,11 @@ public final class SpoolUnion implements MorselSource {
       }
     }
     return null;
+  }
+
+  @Override
+  public void releaseMorsel() {
+    releases.remove().run();
   }
 
   private void watchCursor(Cursor cursor, CompletableFuture<?> change) {

@@ -3,6 +3,7 @@ package io.crosswind.server.execution.worker;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.StageProgress.State;
 import io.crosswind.server.batch.Spool;
+import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.source.SourceTiming;
 import io.crosswind.server.source.StatementListener;
 import io.crosswind.server.telemetry.StageTracker;
@@ -47,6 +48,11 @@ final class StageClock implements StatementListener {
   @Override
   public void markMerged(int memberCount) {
     tracker.markMerged(memberCount);
+  }
+
+  @Override
+  public void awaitDemand(CancellationToken cancellation) {
+    output.awaitDemand(cancellation);
   }
 
   @Override

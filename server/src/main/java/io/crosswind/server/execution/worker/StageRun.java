@@ -13,10 +13,13 @@ import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.Spool;
+import io.crosswind.server.batch.SpoolLease;
+import io.crosswind.server.batch.SpoolScope;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.engine.Engine;
 import io.crosswind.server.engine.PostgresAlgorithms;
 import io.crosswind.server.engine.runtime.MemoryReservation;
+import io.crosswind.server.engine.runtime.StageFlow;
 import io.crosswind.server.source.PartitionProof;
 import io.crosswind.server.source.SnapshotLease;
 import io.crosswind.server.source.SourceStatement;
@@ -45,6 +48,7 @@ final class StageRun {
   private static final long MIN_YIELDING_BYTE_COUNT = 128 << 10;
 
   private final Stage stage;
+  private final boolean hasBarrier;
   private final StageAssumptions assumptions;
   private final List<TableVersion> tableVersions;
   private final List<PartitionProof> proofs;
@@ -56,8 +60,10 @@ final class StageRun {
   private final StageClock clock;
   private final CancellationToken cancellation = new CancellationToken();
   private final @Nullable SiteSnapshot snapshot;
+  private final SpoolScope scope;
   private final InputHold hold;
   private final StageRange range;
+  private volatile List<List<SpoolLease>> inputLeases = List.of();
   private volatile int number;
   private volatile ChangeListener onChange;
   private volatile @Nullable QueryError error;
@@ -73,10 +79,13 @@ final class StageRun {
       @Nullable SiteSnapshot siteSnapshot,
       WorkerServices services,
       OperatorSlots operatorSlots,
+      SpoolScope scope,
       ChangeListener onChange) {
+    this.scope = scope;
     this.operatorSlots = operatorSlots;
     number = task.number();
-    stage = task.stage();
+    stage = task.stage().withoutBarrier();
+    hasBarrier = task.stage().hasBarrier();
     assumptions = task.assumptions();
     tableVersions = task.tableVersions();
     proofs = task.proofs();
@@ -85,7 +94,7 @@ final class StageRun {
     this.context = context;
     this.services = services;
     this.onChange = onChange;
-    output = services.spoolFactory().createSpool(context.user());
+    output = services.spoolFactory().createSpool(context.user(), scope);
     clock = new StageClock(output, services.telemetry().trackStage(stage));
     if (siteSnapshot != null && !siteSnapshot.addStage()) {
       error = siteSnapshot.createReleasedError();
@@ -95,8 +104,16 @@ final class StageRun {
     }
   }
 
-  /** {@code inputs} holds, for each input, the spool of each producer's stream. */
-  void start(List<List<Spool>> inputs) {
+  /** {@code leases} has, for each input, one on each producer's stream. The run closes them. */
+  void setInputs(List<List<SpoolLease>> leases) {
+    inputLeases = leases;
+  }
+
+  void start() {
+    List<List<Spool>> inputs =
+        inputLeases.stream()
+            .map(input -> input.stream().map(SpoolLease::getSpool).toList())
+            .toList();
     Thread.startVirtualThread(() -> runStage(inputs));
   }
 
@@ -165,7 +182,10 @@ final class StageRun {
       if (assignmentError != null) {
         throw new QueryException(assignmentError);
       }
-      executeUnderAssumptions(inputs);
+      if (hasBarrier) {
+        inputs.getLast().forEach(spool -> spool.awaitFinished(cancellation));
+      }
+      executeUnderAssumptions(inputs.subList(0, stage.inputs().size()));
       clock.markFinished();
       onChange.handleChange(/* hasFinished= */ true);
       output.finish();
@@ -177,6 +197,7 @@ final class StageRun {
         fail(failure);
       }
     } finally {
+      inputLeases.forEach(input -> input.forEach(SpoolLease::close));
       if (snapshot != null) {
         snapshot.removeStage();
       }
@@ -314,7 +335,9 @@ final class StageRun {
       boolean isTooLarge =
           sqlState.equals(SqlState.OUT_OF_MEMORY)
               || sqlState.equals(SqlState.PROGRAM_LIMIT_EXCEEDED);
-      if (!isTooLarge || output.getRowCount() > 0) {
+      if (!isTooLarge
+          || output.getRowCount() > 0
+          || inputs.stream().flatMap(List::stream).anyMatch(Spool::hasReleasedRows)) {
         throw failure;
       }
       LOGGER.info(
@@ -419,7 +442,8 @@ final class StageRun {
                   .majorVersion(),
               collations,
               context.user(),
-              stage.work().expected().rowCount());
+              stage.work().expected().rowCount(),
+              new StageFlow(scope, inputLeases, List.of(output)));
       Runnable action =
           () -> {
             clock.markRunning();

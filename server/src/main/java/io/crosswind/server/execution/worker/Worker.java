@@ -6,6 +6,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.server.admission.SiteStalls;
 import io.crosswind.server.batch.Spool;
+import io.crosswind.server.batch.SpoolLease;
 import io.crosswind.server.cluster.membership.GatewayActivity;
 import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -106,12 +107,12 @@ public final class Worker implements AutoCloseable {
   /** Returns the spool of each of {@code streamIds}, which end at this node. */
   public List<Spool> getSpools(
       long executionId, List<Integer> streamIds, CancellationToken cancellation) {
-    WorkerExecution execution = executions.get(executionId);
-    if (execution == null) {
-      cancellation.throwIfCancelled();
-      throw new QueryException(WorkerExecution.RELEASED);
-    }
-    return execution.getSpools(streamIds);
+    return getExecution(executionId, cancellation).getSpools(streamIds);
+  }
+
+  /** Claims the rows of a result stream for its only reader. */
+  public SpoolLease openLease(long executionId, int streamId, CancellationToken cancellation) {
+    return getExecution(executionId, cancellation).openLease(streamId);
   }
 
   /** Returns the snapshots behind the streams that have ended at this node. */
@@ -189,6 +190,15 @@ public final class Worker implements AutoCloseable {
         request, earlierIds.isEmpty() ? null : removeExecution(earlierIds.getFirst()));
   }
 
+  private WorkerExecution getExecution(long executionId, CancellationToken cancellation) {
+    WorkerExecution execution = executions.get(executionId);
+    if (execution == null) {
+      cancellation.throwIfCancelled();
+      throw new QueryException(WorkerExecution.RELEASED);
+    }
+    return execution;
+  }
+
   private @Nullable WorkerExecution removeExecution(long executionId) {
     releasedIds.put(executionId, true);
     return executions.remove(executionId);
@@ -196,16 +206,12 @@ public final class Worker implements AutoCloseable {
 
   private void receiveChunk(String sender, StreamChunk chunk) {
     WorkerExecution execution = findOrCreateExecution(chunk.executionId());
-    if (execution != null) {
-      execution.receiveChunk(chunk);
-    }
+    StreamChunk.Ack ack = chunk.createAck(execution != null && execution.receiveChunk(chunk));
     // Acknowledging last limits the sender to the rate at which this node decodes and spools.
-    services.exchange().send(sender, chunk.createAck(), Exchange.Priority.BACKGROUND);
+    services.exchange().send(sender, ack, Exchange.Priority.BACKGROUND);
     if (chunk.relay() != null) {
       // The sender may have left the direct link for a fault that this node has not noticed yet.
-      services
-          .exchange()
-          .sendThrough(sender, chunk.relay(), chunk.createAck(), Exchange.Priority.BACKGROUND);
+      services.exchange().sendThrough(sender, chunk.relay(), ack, Exchange.Priority.BACKGROUND);
     }
   }
 

@@ -8,6 +8,8 @@ import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.Spool;
+import io.crosswind.server.batch.SpoolLease;
+import io.crosswind.server.batch.SpoolScope;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.engine.Engine;
 import io.crosswind.server.engine.runtime.MemoryReservation;
@@ -48,6 +50,11 @@ final class WorkerExecution {
   private final Set<Integer> startedTransferIds = new HashSet<>();
   private final Map<PartitionedOutput, PartitionedRows> partitionedOutputs = new HashMap<>();
   private final SnapshotLedger ledger = new SnapshotLedger();
+  private final SpoolScope scope = new SpoolScope();
+  private final Map<Integer, SpoolLease> outboundLeases = new HashMap<>();
+
+  /** Keeps the rows of a local stream, whose spool has other readers, until it has one itself. */
+  private final Map<Integer, SpoolLease> unclaimedLeases = new HashMap<>();
 
   /** The sites whose snapshots stay open for a later attempt's stages. */
   private final Map<Site, SiteSnapshot> pinnedSnapshots = new HashMap<>();
@@ -142,12 +149,19 @@ final class WorkerExecution {
               snapshots.get(task.stage().site()),
               services,
               operatorSlots,
+              scope,
               trigger.addStage()));
     }
     applyTransfers(assignment.transfers());
+    // Every stage claims its inputs before any of them reads.
     for (Assignment.StageTask task : newTasks) {
-      getRun(task.number()).start(task.inputStreamIds().stream().map(this::getSpools).toList());
+      getRun(task.number())
+          .setInputs(
+              task.inputStreamIds().stream()
+                  .map(streamIds -> streamIds.stream().map(this::openLease).toList())
+                  .toList());
     }
+    newTasks.forEach(task -> getRun(task.number()).start());
     assignment
         .stages()
         .forEach(task -> getRun(task.number()).updateInputLimit(task.maxInputRowCount()));
@@ -162,16 +176,25 @@ final class WorkerExecution {
     return true;
   }
 
-  void receiveChunk(StreamChunk chunk) {
+  /** Returns whether the stream has backpressure. */
+  boolean receiveChunk(StreamChunk chunk) {
     InboundStream stream;
     synchronized (this) {
       if (cancellation.isCancelled()) {
-        return;
+        return false;
       }
       stream = getInboundStream(chunk.streamId());
     }
     ledger.addReceivedSnapshots(chunk.snapshots());
     stream.receiveChunk(chunk);
+    return stream.getSpool().findBackpressure() != null;
+  }
+
+  synchronized SpoolLease openLease(int streamId) {
+    cancellation.throwIfCancelled();
+    try (SpoolLease _ = unclaimedLeases.remove(streamId)) {
+      return getInboundStream(streamId).getSpool().openLease(0);
+    }
   }
 
   Map<Site, SnapshotReport> getSnapshots() {
@@ -233,6 +256,7 @@ final class WorkerExecution {
     for (Assignment.StageTask task : Objects.requireNonNull(lastAssignment).stages()) {
       getRun(task.number())
           .findAdoptableProgress()
+          .filter(_ -> !scope.isReleasing())
           .ifPresent(progress -> stages.add(new StageOffer.OfferedStage(task, progress)));
     }
     Set<Site> closedSites = new HashSet<>();
@@ -264,6 +288,7 @@ final class WorkerExecution {
         run.reassign(task.number(), _ -> successorReporter.requestReport());
         successor.runs.put(task.number(), run);
         adoptedOutputs.add(run.getOutput());
+        run.getOutput().moveToScope(successor.scope);
       }
     }
     successorReporter.requestReport();
@@ -311,6 +336,8 @@ final class WorkerExecution {
     }
     outboundStreams.forEach(
         (streamId, stream) -> stream.setPaused(!assignedIds.contains(streamId)));
+    outboundLeases.forEach(
+        (streamId, lease) -> lease.setSuspended(!assignedIds.contains(streamId)));
   }
 
   private void startTransfer(Assignment.TransferTask transfer, StageRun producer) {
@@ -323,11 +350,15 @@ final class WorkerExecution {
         && (projection.partitioning() != null
             || projection.equals(Projection.ofAllColumns(producer.getColumnCount())))) {
       inboundStreams.put(transfer.streamId(), new InboundStream(transfer.streamId(), rows));
+      unclaimedLeases.put(transfer.streamId(), rows.openLease(0));
       return;
     }
+
+    SpoolLease lease = rows.openLease(0);
     Consumer<BatchSource> sink;
     if (isLocal) {
-      sink = getInboundStream(transfer.streamId())::receiveAll;
+      InboundStream stream = getInboundStream(transfer.streamId());
+      sink = batches -> stream.receiveAll(batches, cancellation);
     } else {
       OutboundStream stream =
           streamSender.createStream(
@@ -338,6 +369,7 @@ final class WorkerExecution {
               createdNanos,
               cancellation);
       outboundStreams.put(transfer.streamId(), stream);
+      outboundLeases.put(transfer.streamId(), lease);
       var target = new SnapshotLedger.Target(transfer.targetNode(), transfer.targetExecutionId());
       var _ =
           stream.getDeliveredSites().thenAccept(sites -> ledger.confirmSnapshots(target, sites));
@@ -345,8 +377,11 @@ final class WorkerExecution {
     }
     String user = Objects.requireNonNull(lastAssignment).context().user();
     Thread.startVirtualThread(() -> {
-      try (MemoryReservation memory = services.engine().createReservation(user)) {
-        sink.accept(Engine.applyProjection(rows.openReader(cancellation), projection, memory));
+      try (lease;
+          MemoryReservation memory = services.engine().createReservation(user)) {
+        sink.accept(
+            Engine.applyProjection(
+                rows.openReader(lease::markRead, cancellation), projection, memory));
       } catch (RuntimeException | OutOfMemoryError failure) {
         if (!cancellation.isCancelled()) {
           producer.fail(failure);
@@ -358,6 +393,9 @@ final class WorkerExecution {
   /** The first transfer of a partition starts to compute all partitions. */
   private Spool getPartition(Assignment.TransferTask transfer, StageRun producer) {
     Partitioning partitioning = Objects.requireNonNull(transfer.projection().partitioning());
+    if (partitioning.passCount() > 1) {
+      scope.startReleasing();
+    }
     Projection projection =
         new Projection(transfer.projection().columns(), false)
             .withPartitioning(partitioning.withIndex(0));
@@ -375,7 +413,12 @@ final class WorkerExecution {
                 services
                     .engine()
                     .startPartitioning(
-                        producer.getOutput(), projection, user, failureListener, cancellation))
+                        producer.getOutput().openLease(0),
+                        projection,
+                        user,
+                        scope,
+                        failureListener,
+                        cancellation))
         .listSpools()
         .get(partitioning.partitionIndex());
   }
@@ -392,9 +435,9 @@ final class WorkerExecution {
   /** A chunk can overtake the assignment that names the user. */
   private Spool createInboundSpool() {
     Assignment assignment = lastAssignment;
-    return assignment == null
-        ? services.spoolFactory().createSpool()
-        : services.spoolFactory().createSpool(assignment.context().user());
+    return services
+        .spoolFactory()
+        .createSpool(assignment == null ? null : assignment.context().user(), scope);
   }
 
   private synchronized Reporter.State getState() {
@@ -402,6 +445,7 @@ final class WorkerExecution {
         version,
         List.copyOf(runs.values()),
         List.copyOf(inboundStreams.values()),
-        List.copyOf(outboundStreams.values()));
+        List.copyOf(outboundStreams.values()),
+        scope);
   }
 }

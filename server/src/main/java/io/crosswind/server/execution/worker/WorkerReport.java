@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param version the newest assignment applied, or {@link #LOST_VERSION}
  * @param assignmentNanos when the first assignment arrived
  * @param unreachableNodes targets that have stopped acknowledging this execution's transfers
+ * @param releasesRows whether the node drops rows once they are read, so that none can be read
+ *     again
  */
 public record WorkerReport(
     long executionId,
@@ -22,7 +24,8 @@ public record WorkerReport(
     long sentNanos,
     List<StageStatus> stages,
     List<StreamStatus> streams,
-    Set<String> unreachableNodes) {
+    Set<String> unreachableNodes,
+    boolean releasesRows) {
   /** The worker no longer holds the execution. */
   public static final int LOST_VERSION = -1;
 
@@ -30,7 +33,7 @@ public record WorkerReport(
   public static final String SNAPSHOT_RELEASED = "72000";
 
   static WorkerReport createLost(long executionId) {
-    return new WorkerReport(executionId, LOST_VERSION, 0, 0, List.of(), List.of(), Set.of());
+    return new WorkerReport(executionId, LOST_VERSION, 0, 0, List.of(), List.of(), Set.of(), false);
   }
 
   /**

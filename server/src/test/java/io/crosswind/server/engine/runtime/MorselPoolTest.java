@@ -48,7 +48,8 @@ class MorselPoolTest {
             "user",
             cancellation,
             _ -> {},
-            ForcedSpills.NONE);
+            ForcedSpills.NONE,
+            StageFlow.createUnbounded());
     IntConsumer task =
         _ -> {
           hasStarted.countDown();

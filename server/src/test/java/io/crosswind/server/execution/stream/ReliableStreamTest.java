@@ -136,7 +136,7 @@ class ReliableStreamTest {
         if (random.nextBoolean()) {
           stream.receiveChunk(chunk);
           if (random.nextBoolean()) {
-            window.acknowledgeChunk(chunk.createAck());
+            window.acknowledgeChunk(chunk.createAck(false));
           }
         }
       }
@@ -199,7 +199,7 @@ class ReliableStreamTest {
     CompletableFuture<Boolean> blocked = window.sendChunk(createChunk(1, 1 << 20), false, flow);
     assertThat(blocked).isNotDone();
     assertThat(window.sendChunk(createChunk(2, 100), true, flow)).isDone();
-    window.acknowledgeChunk(createChunk(0, 0).createAck());
+    window.acknowledgeChunk(createChunk(0, 0).createAck(false));
     assertThat(blocked).isDone();
   }
 
@@ -230,7 +230,7 @@ class ReliableStreamTest {
     assertThat(link.sentChunks).hasSize(chunkCount + maxCopyCount);
 
     List.copyOf(link.sentChunks.subList(chunkCount, chunkCount + maxCopyCount))
-        .forEach(chunk -> window.acknowledgeChunk(chunk.createAck()));
+        .forEach(chunk -> window.acknowledgeChunk(chunk.createAck(false)));
     advanceClock(1);
     assertThat(link.sentChunks).hasSize(chunkCount + 2 * maxCopyCount);
   }
@@ -249,7 +249,9 @@ class ReliableStreamTest {
         .allMatch(sent -> sent.getState() == Transmission.State.LOST);
 
     // The relay has been as slow as the direct link.
-    link.sentChunks.subList(10, 14).forEach(chunk -> window.acknowledgeChunk(chunk.createAck()));
+    link.sentChunks
+        .subList(10, 14)
+        .forEach(chunk -> window.acknowledgeChunk(chunk.createAck(false)));
     advanceClock(20);
     assertThat(link.sentChunks).hasSize(14);
   }
@@ -280,7 +282,7 @@ class ReliableStreamTest {
               rateLink.sentChunks.size(),
               deliveredCount + (int) (tick * chunksPerTick) - (int) ((tick - 1) * chunksPerTick));
       while (deliveredCount < limit) {
-        rateWindow.acknowledgeChunk(rateLink.sentChunks.get(deliveredCount++).createAck());
+        rateWindow.acknowledgeChunk(rateLink.sentChunks.get(deliveredCount++).createAck(false));
       }
       rateWindow.resendOverdueChunks();
     }

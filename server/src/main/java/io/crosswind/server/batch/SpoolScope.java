@@ -1,0 +1,49 @@
+package io.crosswind.server.batch;
+
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The spools of one execution on one node. They keep all rows, for retries and plan switches, until
+ * they take much of the spill space. From then on the scope is <em>releasing</em>: its spools drop
+ * the batches that no {@link SpoolLease} needs, and make their writers wait for slow readers. See
+ * journal/execution-bounded-spools.md. Thread-safe.
+ */
+public final class SpoolScope {
+  /** Of the spill space that the scope holds or could still get. */
+  private static final double MAX_RETAINED_FRACTION = 0.4;
+
+  private final Set<Spool> leasedSpools = ConcurrentHashMap.newKeySet();
+  private final AtomicLong spilledByteCount = new AtomicLong();
+  private volatile boolean isReleasing;
+
+  public boolean isReleasing() {
+    return isReleasing;
+  }
+
+  /** The caller must not hold the lock of a spool. */
+  public void startReleasing() {
+    if (!isReleasing) {
+      isReleasing = true;
+      leasedSpools.forEach(Spool::releaseUnneededBatches);
+    }
+  }
+
+  void addLeasedSpool(Spool spool) {
+    leasedSpools.add(spool);
+  }
+
+  void removeSpool(Spool spool, long spoolSpilledByteCount) {
+    leasedSpools.remove(spool);
+    spilledByteCount.addAndGet(-spoolSpilledByteCount);
+  }
+
+  /** Counts a batch that is about to be written. The caller must not hold the lock of a spool. */
+  void recordSpill(long byteCount, long freeByteCount) {
+    long heldByteCount = spilledByteCount.addAndGet(byteCount);
+    if (heldByteCount > MAX_RETAINED_FRACTION * (double) (heldByteCount + freeByteCount)) {
+      startReleasing();
+    }
+  }
+}
