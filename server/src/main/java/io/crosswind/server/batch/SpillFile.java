@@ -66,6 +66,10 @@ final class SpillFile implements AutoCloseable {
     return budget.getMaxByteCount() - budget.getUsedByteCount();
   }
 
+  boolean isHalfFull() {
+    return diskBudget.getUsedByteCount() > getFreeByteCount();
+  }
+
   byte[] encodeBatch(Batch batch) {
     boolean isCompressed =
         diskBudget.getUsedByteCount()

@@ -1,5 +1,7 @@
 package io.crosswind.server.batch;
 
+import java.time.Duration;
+import io.crosswind.server.concurrent.Timeouts;
 import com.google.common.base.Preconditions;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -33,8 +35,11 @@ public final class Spool implements AutoCloseable {
   /** The unread text at which a writer waits: this fraction of the spill limit, within bounds. */
   private static final double BACKLOG_FRACTION = 1.0 / 256;
 
-  private static final long MIN_BACKLOG_BYTE_COUNT = 256 << 10;
+  private static final long MIN_BACKLOG_BYTE_COUNT = 64 << 10;
   private static final long MAX_BACKLOG_BYTE_COUNT = 16 << 20;
+
+  /** A server that cannot send its rows does not act on a cancellation either. */
+  private static final Duration MAX_THROTTLE_DELAY = Duration.ofSeconds(1);
 
   /** One spool takes at most this fraction of the budget, so that small queries stay in memory. */
   private static final double MAX_BUDGET_SHARE = 0.25;
@@ -160,6 +165,17 @@ public final class Spool implements AutoCloseable {
     CompletableFuture<Boolean> end = findBackpressure();
     if (end != null) {
       cancellation.await(end);
+    }
+  }
+
+  /**
+   * For a writer that holds a source's connection: waits only while the spill space is half full,
+   * and for at most {@link #MAX_THROTTLE_DELAY}.
+   */
+  public void throttleWriter(CancellationToken cancellation) {
+    CompletableFuture<Boolean> end = findBackpressure();
+    if (end != null && spillFile.isHalfFull()) {
+      cancellation.await(Timeouts.completeOnTimeout(end.copy(), false, MAX_THROTTLE_DELAY));
     }
   }
 

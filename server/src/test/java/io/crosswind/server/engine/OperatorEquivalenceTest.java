@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import io.crosswind.server.batch.SpoolScope;
 import com.google.common.collect.Lists;
 import io.crosswind.planner.algebra.AggregateCall;
 import io.crosswind.planner.algebra.Assignment;
@@ -96,6 +97,8 @@ class OperatorEquivalenceTest {
   private SessionSettings settings = SessionSettings.createDefault("UTC");
   private boolean isIcu;
   private int spillSeed;
+ private final SpoolScope scope = new SpoolScope();
+ private boolean releasesInputs;
   private long diskByteCount = 8L << 30;
   private final Queue<Batch> outputBatches = new ConcurrentLinkedQueue<>();
   private StageContext.WaitListener waitListener = _ -> {};
@@ -139,8 +142,10 @@ class OperatorEquivalenceTest {
     }
   }
 
-  @Test
-  void forcedSpillsMatchPostgresOrFailBeforeAnyOutput() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forcedSpillsMatchPostgresOrFailBeforeAnyOutput(boolean isReleasing) {
+    releasesInputs = isReleasing;
     isIcu = true;
     loadInputs(1 << 30, 6, 40, 25, 60);
     int failedCount = 0;
@@ -293,14 +298,12 @@ class OperatorEquivalenceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a sort spills a second copy of its input, and the planner does not know the limit",
-      withExceptions = AssertionError.class)
+  
   void sortsAnInputWhoseSecondCopyExceedsTheSpillSpace() {
     fillMostOfTheSpillSpace();
     Relation input = createInput(0);
     var sort = new Relation.Sort(input, List.of(new SortKey(input.columns().get(0), false, false)));
-    assertDoesNotThrow(() -> checkRelation(sort, true, "sort"));
+    checkRelation(sort, true, "sort");
   }
 
   private void fillMostOfTheSpillSpace() {
@@ -311,7 +314,7 @@ class OperatorEquivalenceTest {
         INSERT INTO t0 (c0, c4) SELECT nullif(n, 7), (SELECT string_agg(md5(n || '-' || i), '') FROM generate_series(1, 16) i) FROM generate_series(1, 25000) n;
         INSERT INTO t1 (c0, c4) SELECT c0 + 100, c4 FROM t0\
         """);
-    reloadSpools();
+    releasesInputs = true;
   }
 
   @Test
@@ -527,6 +530,16 @@ class OperatorEquivalenceTest {
 
   private List<List<String>> runRelation(Relation relation, CancellationToken cancellation) {
     outputBatches.clear();
+    StageFlow flow = StageFlow.createUnbounded();
+    if (releasesInputs) {
+      reloadSpools();
+      flow =
+          new StageFlow(
+              scope,
+              inputs.stream().map(input -> input.stream().map(spool -> spool.openLease(0)).toList()).toList(),
+              List.of());
+      scope.startReleasing();
+    }
     engine.runStage(
         new Engine.Request(
             new Operation.Evaluate(relation, spillSeed),
@@ -537,8 +550,8 @@ class OperatorEquivalenceTest {
             new PostgresCollations(createSupport()),
             "user",
             0,
-            StageFlow.createUnbounded()),
-        outputBatches::add,
+            flow),
+ outputBatches::add,
         waitListener,
         cancellation);
     return TestBatches.listRows(List.copyOf(outputBatches));
@@ -570,7 +583,7 @@ class OperatorEquivalenceTest {
             Lists.transform(RandomRelations.COLUMN_TYPES, ValueType::of), settings);
     for (int index = 0; index < 3; index++) {
       List<Spool> spools =
-          List.of(spoolFactory.createSpool("user"), spoolFactory.createSpool("user"));
+          List.of(spoolFactory.createSpool("user", scope), spoolFactory.createSpool("user", scope));
       connection.executePipeline(
           List.of(
               Command.of("SELECT * FROM t" + index + " WHERE c10")

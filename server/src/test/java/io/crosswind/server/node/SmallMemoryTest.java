@@ -33,7 +33,7 @@ class SmallMemoryTest {
   }
 
   @Test
-  void failsAJoinThatCannotFitUntilDiskSpaceIsFreed() throws Exception {
+  void failsASortThatCannotFitUntilDiskSpaceIsFreedAndJoinsInPasses() throws Exception {
     try (TestCluster cluster = TestCluster.startWithMemory(16)) {
       for (String source : List.of("crm", "sales")) {
         cluster
@@ -51,7 +51,9 @@ class SmallMemoryTest {
       var freeByteCount = new AtomicLong(4 << 20);
       cluster.restartNodeWithFreeSpace(0, freeByteCount::get);
       cluster.waitUntilReady(0);
-      String sql = "SELECT count(*) FROM crm.tokens FULL JOIN sales.tokens USING (token)";
+      assertThat(cluster.runQuery(0, "SELECT count(*) FROM crm.tokens FULL JOIN sales.tokens USING (token)")).isEqualTo("300000");
+      String sql =
+          "SELECT count(*) FROM (SELECT token FROM crm.tokens UNION ALL SELECT token FROM sales.tokens ORDER BY 1 OFFSET 300000) t";
 
       String plan = cluster.runQuery(0, "EXPLAIN " + sql);
       assertThat(plan).contains("Federated plan");

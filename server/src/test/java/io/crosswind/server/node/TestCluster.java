@@ -136,7 +136,11 @@ public final class TestCluster implements AutoCloseable {
 
   /** Starts one node for one test, with the given {@code memory_mb}. */
   static TestCluster startWithMemory(int memoryMb) throws IOException {
-    return new TestCluster(1, false, ", memory_mb: " + memoryMb, UnaryOperator.identity());
+    return startWithMemory(1, memoryMb);
+  }
+
+  static TestCluster startWithMemory(int nodeCount, int memoryMb) throws IOException {
+    return new TestCluster(nodeCount, false, ", memory_mb: " + memoryMb, UnaryOperator.identity());
   }
 
   void startNode(int nodeIndex) throws IOException {
@@ -163,6 +167,10 @@ public final class TestCluster implements AutoCloseable {
 
   void restartNodeWithFreeSpace(int nodeIndex, Node.FreeSpaceReader freeSpace) throws IOException {
     stopNode(nodeIndex);
+    startNodeWithFreeSpace(nodeIndex, freeSpace);
+  }
+
+  void startNodeWithFreeSpace(int nodeIndex, Node.FreeSpaceReader freeSpace) throws IOException {
     runningNodes.put(
         nodeIndex,
         new Node(config, getNode(nodeIndex).id(), getDataDirectory(nodeIndex), freeSpace));
