@@ -1,12 +1,12 @@
 package io.crosswind.server.batch;
 
-import java.time.Duration;
-import io.crosswind.server.concurrent.Timeouts;
 import com.google.common.base.Preconditions;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.Timeouts;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

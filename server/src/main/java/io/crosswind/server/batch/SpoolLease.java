@@ -2,15 +2,12 @@ package io.crosswind.server.batch;
 
 import java.util.BitSet;
 
-/**
- * One reader's claim on the batches of a spool that it has not read. From its first {@link
- * #markRead} until it is closed, the reader must wait for nothing but its input and its own
- * consumers, because the spool's writer may wait for it. Guarded by the spool.
- */
+/** One reader's claim on the batches of a spool that it has not read. Guarded by the spool. */
 public final class SpoolLease implements AutoCloseable {
   private final Spool spool;
   private final BitSet readIndexes = new BitSet();
   private int firstUnreadIndex;
+  private boolean isReading;
   private boolean isSuspended;
 
   SpoolLease(Spool spool, int startIndex) {
@@ -20,6 +17,16 @@ public final class SpoolLease implements AutoCloseable {
 
   public Spool getSpool() {
     return spool;
+  }
+
+  /**
+   * Lets the spool's writer wait for this reader. Until the lease is closed, the reader must wait
+   * only for this input and for its own consumers, which rules out a deadlock.
+   */
+  public void startReading() {
+    synchronized (spool) {
+      isReading = true;
+    }
   }
 
   /** Declares that this reader no longer needs the batch at {@code index}. */
@@ -51,6 +58,8 @@ public final class SpoolLease implements AutoCloseable {
 
   /** Returns the index after the last batch that was read; beyond all if no writer may wait. */
   int getBacklogStartIndex() {
-    return isSuspended || readIndexes.isEmpty() ? Integer.MAX_VALUE : readIndexes.length();
+    return isSuspended || !isReading
+        ? Integer.MAX_VALUE
+        : Math.max(firstUnreadIndex, readIndexes.length());
   }
 }

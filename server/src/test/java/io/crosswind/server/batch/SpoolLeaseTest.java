@@ -77,7 +77,7 @@ class SpoolLeaseTest {
     appendBatches(20);
     assertThat(spool.findBackpressure()).isNull();
 
-    lease.markRead(0);
+    lease.startReading();
     CompletableFuture<Boolean> end = spool.findBackpressure();
     assertThat(end).isNotDone();
 
@@ -91,7 +91,7 @@ class SpoolLeaseTest {
     SpoolLease lease = spool.openLease(0);
     scope.startReleasing();
     appendBatches(20);
-    lease.markRead(0);
+    lease.startReading();
     CompletableFuture<Boolean> end = spool.findBackpressure();
 
     lease.setSuspended(true);

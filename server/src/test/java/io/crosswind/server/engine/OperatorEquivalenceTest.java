@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import io.crosswind.server.batch.SpoolScope;
 import com.google.common.collect.Lists;
 import io.crosswind.planner.algebra.AggregateCall;
 import io.crosswind.planner.algebra.Assignment;
@@ -27,6 +26,7 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolFactory;
+import io.crosswind.server.batch.SpoolScope;
 import io.crosswind.server.batch.TestBatches;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.engine.runtime.Collations;
@@ -60,7 +60,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds the engine's operators to PostgreSQL's rows, in memory and with spills. */
 @Tag("slow")
@@ -97,8 +96,8 @@ class OperatorEquivalenceTest {
   private SessionSettings settings = SessionSettings.createDefault("UTC");
   private boolean isIcu;
   private int spillSeed;
- private final SpoolScope scope = new SpoolScope();
- private boolean releasesInputs;
+  private final SpoolScope scope = new SpoolScope();
+  private boolean releasesInputs;
   private long diskByteCount = 8L << 30;
   private final Queue<Batch> outputBatches = new ConcurrentLinkedQueue<>();
   private StageContext.WaitListener waitListener = _ -> {};
@@ -298,7 +297,6 @@ class OperatorEquivalenceTest {
   }
 
   @Test
-  
   void sortsAnInputWhoseSecondCopyExceedsTheSpillSpace() {
     fillMostOfTheSpillSpace();
     Relation input = createInput(0);
@@ -536,7 +534,9 @@ class OperatorEquivalenceTest {
       flow =
           new StageFlow(
               scope,
-              inputs.stream().map(input -> input.stream().map(spool -> spool.openLease(0)).toList()).toList(),
+              inputs.stream()
+                  .map(input -> input.stream().map(spool -> spool.openLease(0)).toList())
+                  .toList(),
               List.of());
       scope.startReleasing();
     }
@@ -551,7 +551,7 @@ class OperatorEquivalenceTest {
             "user",
             0,
             flow),
- outputBatches::add,
+        outputBatches::add,
         waitListener,
         cancellation);
     return TestBatches.listRows(List.copyOf(outputBatches));

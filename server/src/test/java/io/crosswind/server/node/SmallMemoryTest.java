@@ -51,7 +51,10 @@ class SmallMemoryTest {
       var freeByteCount = new AtomicLong(4 << 20);
       cluster.restartNodeWithFreeSpace(0, freeByteCount::get);
       cluster.waitUntilReady(0);
-      assertThat(cluster.runQuery(0, "SELECT count(*) FROM crm.tokens FULL JOIN sales.tokens USING (token)")).isEqualTo("300000");
+      assertThat(
+              cluster.runQuery(
+                  0, "SELECT count(*) FROM crm.tokens FULL JOIN sales.tokens USING (token)"))
+          .isEqualTo("300000");
       String sql =
           "SELECT count(*) FROM (SELECT token FROM crm.tokens UNION ALL SELECT token FROM sales.tokens ORDER BY 1 OFFSET 300000) t";
 

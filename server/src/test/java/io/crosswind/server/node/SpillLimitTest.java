@@ -2,7 +2,6 @@ package io.crosswind.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Base64;
 import com.google.common.hash.Hashing;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
@@ -10,10 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.Statement;
+import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -66,7 +65,6 @@ class SpillLimitTest {
     assertThat(cluster.runQuery(0, JOIN)).isEqualTo(JOIN_RESULT);
 
     TestPostgres.waitUntil(() -> countScannedRows() - startCount >= 2 * ROW_COUNT);
-
   }
 
   @Test
@@ -85,7 +83,12 @@ class SpillLimitTest {
           assertThat(ids.get(id)).isFalse();
           ids.set(id);
           assertThat(rows.getString(2))
-              .isEqualTo(Base64.getEncoder().encodeToString(Hashing.sha384().hashString("" + (id + 10), StandardCharsets.UTF_8).asBytes()));
+              .isEqualTo(
+                  Base64.getEncoder()
+                      .encodeToString(
+                          Hashing.sha384()
+                              .hashString("" + (id + 10), StandardCharsets.UTF_8)
+                              .asBytes()));
         }
       }
     }
@@ -94,9 +97,11 @@ class SpillLimitTest {
 
   @Test
   void repeatsAJoinInPassesAfterTheLossOfANode() throws Exception {
-    var result = CompletableFuture.supplyAsync(() -> cluster.runQuery(0, JOIN), Thread::startVirtualThread);
+    var result =
+        CompletableFuture.supplyAsync(() -> cluster.runQuery(0, JOIN), Thread::startVirtualThread);
     long startCount = countScannedRows();
-    TestPostgres.waitUntil(() -> result.isDone() || countScannedRows() - startCount > 2 * ROW_COUNT);
+    TestPostgres.waitUntil(
+        () -> result.isDone() || countScannedRows() - startCount > 2 * ROW_COUNT);
 
     cluster.stopBusyNode(2);
     try {
@@ -110,7 +115,10 @@ class SpillLimitTest {
   private static long countScannedRows() {
     try (var connection = cluster.getSource().openConnection("sales")) {
       return Long.parseLong(
-          connection.execute("SELECT pg_stat_get_tuples_returned('tokens'::regclass)").getFirstRow().getString(0));
+          connection
+              .execute("SELECT pg_stat_get_tuples_returned('tokens'::regclass)")
+              .getFirstRow()
+              .getString(0));
     }
   }
 }

@@ -121,6 +121,7 @@ public final class SpoolScan implements RowSource {
     for (int index = 0; index < spools.size() && !leases.isEmpty(); index++) {
       readLeases.add(spools.get(index).openLease(nextIndexes[index]));
     }
+    readLeases.forEach(SpoolLease::startReading);
     setRunning(true);
     try {
       submitBatches(nextIndexes, end, readLeases, sink);

@@ -128,6 +128,7 @@ final class ResultReader implements BatchSource {
     }
     SpoolLease lease =
         worker.openLease(execution.getId(), streamIds.getFirst(), readerCancellation);
+    lease.startReading();
     var _ = readerCancellation.onCancel(lease::close);
     return new SpoolUnion.Member(lease.getSpool(), lease::markRead);
   }

@@ -314,8 +314,8 @@ final class StageRun {
             siteSnapshot.recordReport();
           }
           appendBatch(batch);
- output.throttleWriter(cancellation);
-};
+          output.throttleWriter(cancellation);
+        };
     clock.applyTiming(lease.execute(statement, clock, sink, cancellation));
     siteSnapshot.recordReport();
   }

@@ -355,6 +355,7 @@ final class WorkerExecution {
     }
 
     SpoolLease lease = rows.openLease(0);
+    lease.startReading();
     Consumer<BatchSource> sink;
     if (isLocal) {
       InboundStream stream = getInboundStream(transfer.streamId());
