@@ -31,6 +31,7 @@ import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.local.ServerWatchdog;
 import io.crosswind.server.local.process.LocalOptions;
 import io.crosswind.server.results.ReplicatedResultStore;
+import io.crosswind.server.source.PromotionStore;
 import io.crosswind.server.source.SourceGateway;
 import io.crosswind.server.source.postgresql.PostgresDriver;
 import io.crosswind.server.source.postgresql.TimeZoneDigest;
@@ -108,7 +109,9 @@ public final class Node implements AutoCloseable {
     var spoolFactory =
         new SpoolFactory(
             dataDirectory.resolve("spill"), spoolBytes, scratchLimit::measureByteCount);
-    var driver = new PostgresDriver(System::getenv);
+    var promotions =
+        new PromotionStore(dataDirectory.resolve("promotions.json"), membership, exchange);
+    var driver = new PostgresDriver(System::getenv, promotions.getHistory());
     gateway =
         new SourceGateway(
             initialConfig,

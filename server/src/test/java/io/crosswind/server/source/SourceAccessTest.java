@@ -61,16 +61,14 @@ class SourceAccessTest {
       try (var node = new TestNode(directory.resolve("node"), formatSource(url))) {
         waitForResult(node, "SELECT max(id) FROM shop.orders", "1");
 
-        // The former primary keeps running, and is still listed first.
+        // The former primary keeps running with its connections, and is still listed first.
         standby.executeSql("SELECT pg_promote()");
         standby.executeSql("INSERT INTO orders VALUES (2)");
-        String disconnectSql =
-            "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE usename = 'reader'";
-        server.queryLong(disconnectSql);
         waitForResult(node, "SELECT max(id) FROM shop.orders", "2");
 
         standby.executeSql("ALTER ROLE reader NOLOGIN");
-        standby.queryLong(disconnectSql);
+        standby.queryLong(
+            "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE usename = 'reader'");
         assertThat(node.query("SELECT max(id) FROM shop.orders"))
             .matches("(?s)08001 .*a promotion has replaced.*");
 

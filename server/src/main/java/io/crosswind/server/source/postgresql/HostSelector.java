@@ -1,19 +1,23 @@
 package io.crosswind.server.source.postgresql;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.config.SourceUrl;
+import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
+import io.crosswind.server.source.PromotionHistory;
+import io.crosswind.server.source.SourceErrors;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -26,24 +30,43 @@ final class HostSelector {
   /** How much longer than the first suitable host the others may take to answer. */
   private static final Duration ANSWER_GRACE = Duration.ofSeconds(1);
 
+  private static final String SYSTEM_ID_SQL = "SELECT (pg_control_system()).system_identifier";
   private static final String TIMELINE_SQL =
       "SELECT ('x' || left(pg_walfile_name(pg_current_wal_flush_lsn()), 8))::bit(32)::bigint";
 
-  /** The timeline of the last chosen primary, by address. */
-  private final Map<String, Primary> lastPrimaries = new ConcurrentHashMap<>();
+  /** How often a session asks the other hosts whether one has been promoted. */
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
-  private record Primary(SourceUrl.Host host, long timeline) {}
+  /** A host that is down or rejects the login is asked less often. */
+  private static final Duration RECONNECT_DELAY = Duration.ofSeconds(2);
+
+  private static final String APPLICATION_NAME = "crosswind host check";
+
+  private final PromotionHistory history;
 
   /**
    * What one host has answered.
    *
+   * @param systemId empty if the role may not read it
    * @param timeline 0 for a standby, or if the role may not read it
    * @param error null if the login succeeded
    */
   private record Answer(
-      Connector connector, boolean isStandby, long timeline, @Nullable QueryError error) {
+      Connector connector,
+      boolean isStandby,
+      String systemId,
+      long timeline,
+      @Nullable QueryError error) {
     SourceUrl.Host getHost() {
       return connector.server().url().hosts().getFirst();
+    }
+
+    String formatKey(SourceUrl url) {
+      return url.formatHosts() + " " + systemId;
+    }
+
+    PromotionHistory.Observation toObservation() {
+      return new PromotionHistory.Observation(timeline, getHost().toString());
     }
 
     String describeState() {
@@ -53,25 +76,75 @@ final class HostSelector {
     }
   }
 
+  /** The chosen host of a URL. */
+  final class Selection {
+    private final Answer chosen;
+    private final ServerConfig server;
+    private final Function<ServerConfig, Connector> connectorFactory;
+
+    private Selection(
+        Answer chosen, ServerConfig server, Function<ServerConfig, Connector> connectorFactory) {
+      this.chosen = chosen;
+      this.server = server;
+      this.connectorFactory = connectorFactory;
+    }
+
+    Connector getConnector() {
+      return chosen.connector();
+    }
+
+    /**
+     * Cancels {@code sessionToken} once any node has observed that a promotion has replaced the
+     * chosen primary, which itself never learns of that.
+     */
+    void monitorPromotions(CancellationToken sessionToken) {
+      SourceUrl url = server.url();
+      if (chosen.timeline() == 0) {
+        return;
+      }
+      Runnable check =
+          () -> {
+            if (isReplaced(chosen, url)) {
+              sessionToken.cancel(
+                  SourceErrors.createTransientError(
+                      SqlState.CONNECTION_FAILURE,
+                      "a promotion has replaced the primary " + chosen.getHost()));
+            }
+          };
+      history.addListener(check);
+      var _ = sessionToken.onCancel(() -> history.removeListener(check));
+      check.run();
+      url.hosts().stream()
+          .filter(host -> !host.equals(chosen.getHost()))
+          .map(host -> connectorFactory.apply(server.withHost(host)))
+          .forEach(other -> Thread.startVirtualThread(() -> pollHost(other, url, sessionToken)));
+    }
+  }
+
+  HostSelector(PromotionHistory history) {
+    this.history = history;
+  }
+
   /**
    * Asks all hosts at once. Of several primaries it takes the one with the latest timeline, because
    * the others were replaced by a promotion, and otherwise the first suitable host. Throws with the
    * state of each host if none is suitable.
    */
-  Connector selectHost(ServerConfig server, Function<ServerConfig, Connector> connectorFactory) {
+  Selection selectHost(ServerConfig server, Function<ServerConfig, Connector> connectorFactory) {
     SourceUrl url = server.url();
     String defaultTarget =
         url.hosts().size() == 1 ? "any" : server.isReplica() ? "standby" : "primary";
     String target = Objects.requireNonNullElse(url.targetSessionAttrs(), defaultTarget);
     if (url.hosts().size() == 1 && !requiresPrimary(target) && !target.equals("standby")) {
-      return connectorFactory.apply(server);
+      return new Selection(
+          new Answer(connectorFactory.apply(server), false, "", 0, null), server, connectorFactory);
     }
     var firstMatch = new CompletableFuture<Boolean>();
     List<CompletableFuture<Answer>> futures =
         url.hosts().stream()
             .map(host ->
                 CompletableFuture.supplyAsync(
-                    () -> askHost(connectorFactory.apply(server.withHost(host))),
+                    () -> askHost(connectorFactory.apply(server.withHost(host)), url),
                     Thread::startVirtualThread))
             .toList();
     futures.forEach(future -> {
@@ -96,22 +169,12 @@ final class HostSelector {
                 Comparator.comparing((Answer answer) -> prefersStandby != answer.isStandby())
                     .thenComparingLong(answer -> -answer.timeline()))
             .orElseThrow(() -> createFailure(answers, target, url));
-    if (chosen.timeline() != 0) {
-      lastPrimaries.put(url.formatAddress(), new Primary(chosen.getHost(), chosen.timeline()));
-    }
-    return chosen.connector();
+    return new Selection(chosen, server, connectorFactory);
   }
 
-  /**
-   * Returns whether {@code answer} is from a former primary that lacks the writes of the last
-   * chosen one. The same host may have been rebuilt with a new history.
-   */
   private boolean isReplaced(Answer answer, SourceUrl url) {
-    Primary last = lastPrimaries.get(url.formatAddress());
-    return last != null
-        && answer.timeline() != 0
-        && answer.timeline() < last.timeline()
-        && !answer.getHost().equals(last.host());
+    return answer.timeline() != 0
+        && history.isReplaced(answer.formatKey(url), answer.toObservation());
   }
 
   private static boolean requiresPrimary(String target) {
@@ -123,24 +186,53 @@ final class HostSelector {
         && (answer.isStandby() ? !requiresPrimary(target) : !target.equals("standby"));
   }
 
-  private static Answer askHost(Connector connector) {
-    try (PostgresConnection connection = connector.openControl("crosswind host check")) {
-      boolean isStandby =
-          connection.execute("SELECT pg_is_in_recovery()").getFirstRow().getBoolean(0);
-      return new Answer(connector, isStandby, isStandby ? 0 : readTimeline(connection), null);
+  private Answer askHost(Connector connector, SourceUrl url) {
+    try (PostgresConnection connection = connector.openControl(APPLICATION_NAME)) {
+      return observeHost(connector, connection, url);
     } catch (QueryException failure) {
-      return new Answer(connector, false, 0, failure.getError());
+      return new Answer(connector, false, "", 0, failure.getError());
     }
   }
 
-  private static long readTimeline(PostgresConnection connection) {
+  private void pollHost(Connector connector, SourceUrl url, CancellationToken sessionToken) {
+    while (!sessionToken.isCancelled()) {
+      try (PostgresConnection connection = connector.openControl(APPLICATION_NAME);
+          var _ = sessionToken.onCancel(connection::close)) {
+        while (!sessionToken.isCancelled()) {
+          var _ = observeHost(connector, connection, url);
+          Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
+      } catch (QueryException _) {
+        Uninterruptibles.sleepUninterruptibly(RECONNECT_DELAY);
+      }
+    }
+  }
+
+  /** Reads the host's state, and records its timeline. */
+  private Answer observeHost(Connector connector, PostgresConnection connection, SourceUrl url) {
+    if (connection.execute("SELECT pg_is_in_recovery()").getFirstRow().getBoolean(0)) {
+      return new Answer(connector, true, "", 0, null);
+    }
+    var answer =
+        new Answer(
+            connector,
+            false,
+            readIfPermitted(connection, SYSTEM_ID_SQL).map(row -> row.getString(0)).orElse(""),
+            readIfPermitted(connection, TIMELINE_SQL).map(row -> row.getLong(0)).orElse(0L),
+            null);
+    history.recordObservation(answer.formatKey(url), answer.toObservation());
+    return answer;
+  }
+
+  private static Optional<CommandResult.Row> readIfPermitted(
+      PostgresConnection connection, String sql) {
     try {
-      return connection.execute(TIMELINE_SQL).getFirstRow().getLong(0);
+      return Optional.of(connection.execute(sql).getFirstRow());
     } catch (QueryException failure) {
       if (!connection.isOpen()) {
         throw failure;
       }
-      return 0;
+      return Optional.empty();
     }
   }
 

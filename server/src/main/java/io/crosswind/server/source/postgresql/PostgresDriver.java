@@ -8,6 +8,7 @@ import io.crosswind.server.config.SourceUrl;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.ServerPing;
 import io.crosswind.server.scheduling.ConnectionBudget;
+import io.crosswind.server.source.PromotionHistory;
 import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.ServerSession;
 import io.crosswind.server.source.SourceDriver;
@@ -26,12 +27,18 @@ public final class PostgresDriver implements SourceDriver {
   private final Function<String, @Nullable String> environment;
   private final Duration idleTimeout;
   private final Duration stallTimeout;
-  private final HostSelector hostSelector = new HostSelector();
+  private final HostSelector hostSelector;
   private final Map<String, InstanceHistory> historyByAddress = new ConcurrentHashMap<>();
 
   /** {@code environment} returns the value of a {@code password_env} variable. */
   public PostgresDriver(Function<String, @Nullable String> environment) {
     this(environment, IDLE_TIMEOUT);
+  }
+
+  /** {@code promotions} is shared with the other nodes. */
+  public PostgresDriver(
+      Function<String, @Nullable String> environment, PromotionHistory promotions) {
+    this(environment, IDLE_TIMEOUT, Connector.ANSWER_TIMEOUT, promotions);
   }
 
   public PostgresDriver(Function<String, @Nullable String> environment, Duration idleTimeout) {
@@ -44,6 +51,15 @@ public final class PostgresDriver implements SourceDriver {
    */
   public PostgresDriver(
       Function<String, @Nullable String> environment, Duration idleTimeout, Duration stallTimeout) {
+    this(environment, idleTimeout, stallTimeout, new PromotionHistory());
+  }
+
+  private PostgresDriver(
+      Function<String, @Nullable String> environment,
+      Duration idleTimeout,
+      Duration stallTimeout,
+      PromotionHistory promotions) {
+    hostSelector = new HostSelector(promotions);
     this.environment = environment;
     this.idleTimeout = idleTimeout;
     this.stallTimeout = stallTimeout;
@@ -56,16 +72,21 @@ public final class PostgresDriver implements SourceDriver {
       Ownership ownership,
       ConnectionBudget.Settings budgetSettings,
       SpoolFactory spoolFactory) {
-    Connector connector = createConnector(server, security);
-    return PostgresSession.open(
-        server,
-        connector,
-        historyByAddress.computeIfAbsent(
-            connector.server().url().formatAddress(), _ -> new InstanceHistory(System::nanoTime)),
-        new Fence(server.name(), ownership),
-        spoolFactory,
-        new PoolSizer.Options(ownership.clusterId(), budgetSettings, idleTimeout),
-        stallTimeout);
+    HostSelector.Selection selection = selectHost(server, security);
+    Connector connector = selection.getConnector();
+    PostgresSession session =
+        PostgresSession.open(
+            server,
+            connector,
+            historyByAddress.computeIfAbsent(
+                connector.server().url().formatAddress(),
+                _ -> new InstanceHistory(System::nanoTime)),
+            new Fence(server.name(), ownership),
+            spoolFactory,
+            new PoolSizer.Options(ownership.clusterId(), budgetSettings, idleTimeout),
+            stallTimeout);
+    selection.monitorPromotions(session.getSessionToken());
+    return session;
   }
 
   @Override
@@ -82,13 +103,13 @@ public final class PostgresDriver implements SourceDriver {
   public <T> T inspectServer(
       ServerConfig server, SecurityConfig security, Function<SchemaReader, T> action) {
     try (PostgresConnection connection =
-        createConnector(server, security).openWorker("crosswind check")) {
+        selectHost(server, security).getConnector().openWorker("crosswind check")) {
       connection.setReadTimeout(Connector.STATEMENT_TIMEOUT.plus(Connector.ANSWER_TIMEOUT));
       return action.apply(new PostgresSchemaReader(connection, server, new CancellationToken()));
     }
   }
 
-  private Connector createConnector(ServerConfig server, SecurityConfig security) {
+  private HostSelector.Selection selectHost(ServerConfig server, SecurityConfig security) {
     return hostSelector.selectHost(server, host -> new Connector(host, security, environment));
   }
 }

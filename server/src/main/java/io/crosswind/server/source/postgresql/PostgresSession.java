@@ -391,6 +391,10 @@ final class PostgresSession implements ServerSession {
             SqlState.CONNECTION_FAILURE, "the gateway has closed its connections"));
   }
 
+  CancellationToken getSessionToken() {
+    return sessionToken;
+  }
+
   ServerConfig getServer() {
     return server;
   }
