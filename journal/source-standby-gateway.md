@@ -38,8 +38,9 @@ Only the last was built.
   fence ends its session while its node is up.
 
 ## Outages and late answers
-- A query for a crashed source waited up to 10 s. An outage that every node confirms now counts as
-  lasting after 2 s. The price is that a restart of over 3 s fails new queries instead of delaying them.
+- A query for a crashed source waited up to 10 s. For a while, an outage that every node confirmed counted as
+  lasting after 2 s. That was withdrawn: a restart looks the same from every node, takes 3 to 10 s with a
+  shutdown checkpoint, and failed queries that 0.3.0 delayed. A source is known to be down after 10 s.
 - A query that has run for 15 s retries for as long as it has run.
 - A longer control timeout for everyone would delay each cut link's errors. It is extended only while
   queries wait, and a new TCP connection is accepted but not answered either.

@@ -45,10 +45,9 @@ final class OwnedServer implements AutoCloseable {
   private static final Duration MIN_PING_TIMEOUT = Duration.ofMillis(200);
   private static final Duration SESSION_POLL_INTERVAL = Duration.ofMillis(20);
   private static final int POLLS_PER_PING = 150;
-  private static final Duration LASTING_OUTAGE = Duration.ofSeconds(10);
 
-  /** An outage that all nodes confirm is lasting after this long, which a restart does not take. */
-  private static final Duration CONFIRMED_OUTAGE = Duration.ofSeconds(2);
+  /** A shorter outage may be a restart, for which queries wait, even if no node can connect. */
+  private static final Duration LASTING_OUTAGE = Duration.ofSeconds(10);
 
   /** A session can outlast this much silence for its running statements, but takes no new ones. */
   private static final Duration MAX_SILENCE_FOR_NEW_WORK = Duration.ofSeconds(15);
@@ -83,9 +82,6 @@ final class OwnedServer implements AutoCloseable {
 
     ServerSession openSession(
         ServerConfig server, SourceDriver.Ownership ownership, ConnectionBudget.Settings settings);
-
-    /** Returns whether every live node has failed its latest attempt to connect to the server. */
-    boolean isServerDown();
 
     /**
      * Called repeatedly once {@link OwnedServer#hasRetired} is true, until the server is closed.
@@ -534,7 +530,7 @@ final class OwnedServer implements AutoCloseable {
                 || error.sqlState().matches("(28|3D).*")
                 || (error.cause() != QueryError.Cause.NO_REACHABLE_SERVER
                     && System.nanoTime() - outageStartNanos
-                        > (owner.isServerDown() ? CONFIRMED_OUTAGE : LASTING_OUTAGE).toNanos());
+                        > LASTING_OUTAGE.toNanos());
         wasAttemptRejected = !error.sqlState().startsWith("08");
         if (System.nanoTime() - attemptStartNanos < LAST_ATTEMPT_TIMEOUT.toNanos()) {
           stallDetector.clearStall();

@@ -369,11 +369,6 @@ public final class SourceGateway implements AutoCloseable {
     }
 
     @Override
-    public boolean isServerDown() {
-      return membership.isServerUnreachable(serverName);
-    }
-
-    @Override
     public void handleRetirement() {
       updateOwnership();
     }
