@@ -78,6 +78,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Detecting DDL under a snapshot](source-ddl-checks.md)
 - [Fencing gateways, and noticing restarts](source-fencing.md)
 - [A standby gateway that is logged in](source-standby-gateway.md)
+- [A long scan outlives its gateway](execution-checkpoints.md)
 - [A silently lost worker connection](source-lost-connections.md)
 - [Merging the scans of one dashboard](source-merged-scans.md)
 - [Fewer bytes between a gateway and a distant server](source-packed-keys.md)

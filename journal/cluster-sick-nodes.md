@@ -44,8 +44,7 @@ without them, and a report lacked one. They are now sent until the target's curr
 | Pause of 5 s | 121.5 to 122.7 s | None |
 | Kill, restart after 30 s | 184 to 189 s; 124 s if the node read nothing | Those through that node, once |
 
-Not built: a snapshot that outlives its gateway. A second node would have to import each long snapshot and hold it, outside the fence and
-the gateway's connection limit, and the finished chunks are in the failed node's spool until their consumer has them.
+Scans in chunks now [resume at the next gateway](execution-checkpoints.md).
 
 ## A complete SQL answer with a failed ID
 

@@ -53,6 +53,9 @@ A killed process and one that exits on `OutOfMemoryError` look alike to its peer
 the error stop the sender too. Waiting for a second loss would cost a three-node cluster its quorum. A stage is now isolated only if the lost node had
 an operator of that query whose state grows with its input.
 
+That still isolated every partitioned join after every kill. A node now reports at once when its old generation passes two thirds of the heap, which precedes those collections, and a
+first loss isolates only after such a report. A heap that goes from below that mark to exhaustion between two collections gives no report; it costs a second node, after which stages are isolated anyway.
+
 ## Wrong guesses
 - Scans seemed to stop sharing through `ScanGroup.detachSlowScans`. But 22 chunks of a 20 GB table are too large for a group, so that scan never joined one.
 - Overlapping CPU with index reads hid the CPU of a million keys from the plan choice, and an export took 29 s. That time still counts as work.

@@ -34,8 +34,7 @@ Only the last was built.
 - 4 more idle connections for each source. With a configured `max_connections` they come out of it.
 - Shared servers, budgets under 12, replicas and poolers have no standby, and fail over as before.
 - Spreading a region of more than 4 servers over links of up to 1.5 times the shortest was not measured.
-- The standby holds no snapshot. It could import long ones on its control connection, because no
-  fence ends its session while its node is up.
+- The standby also holds [long queries' snapshots](execution-checkpoints.md).
 
 ## Outages and late answers
 - A query for a crashed source waited up to 10 s. For a while, an outage that every node confirmed counted as

@@ -85,6 +85,7 @@ public final class Cluster implements AutoCloseable {
   private final GatewayAssigner gatewayAssigner;
   private final ServerChecker serverChecker;
   private final DiskMonitor diskMonitor;
+  private final HeapMonitor heapMonitor;
   private volatile long changeNanos = System.nanoTime();
   private volatile @Nullable Watchdog diskWatchdog;
   private final List<PeriodicTask> tasks = new CopyOnWriteArrayList<>();
@@ -124,6 +125,8 @@ public final class Cluster implements AutoCloseable {
     leaderTasks = new LeaderTasks(voter, state, membership, log, placement);
     diskMonitor = new DiskMonitor(dataDirectory, System::nanoTime, membership::setDiskProblem);
     membership.setDiskCheck(diskMonitor::checkDisk);
+    heapMonitor = new HeapMonitor(this::recordChange);
+    membership.setHeapCheck(heapMonitor::isHeapNearlyFull);
     gatewayAssigner = new GatewayAssigner(state, membership, log);
     serverChecker = new ServerChecker(membership, this::recordChange);
     Metrics.gauge(
@@ -245,6 +248,7 @@ public final class Cluster implements AutoCloseable {
   @Override
   public void close() {
     queryLog.close();
+    heapMonitor.close();
     tasks.forEach(PeriodicTask::close);
     Optional.ofNullable(diskWatchdog).ifPresent(Watchdog::close);
     supervisor.close();

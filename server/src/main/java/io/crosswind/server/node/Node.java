@@ -17,6 +17,7 @@ import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.engine.Engine;
 import io.crosswind.server.exchange.TcpExchange;
+import io.crosswind.server.execution.checkpoint.CheckpointService;
 import io.crosswind.server.execution.coordinator.ClusterAnalysisServices;
 import io.crosswind.server.execution.coordinator.Coordinator;
 import io.crosswind.server.execution.coordinator.CoordinatorServices;
@@ -146,7 +147,8 @@ public final class Node implements AutoCloseable {
                 engine,
                 spoolFactory,
                 telemetry,
-                balancer),
+                balancer,
+                new CheckpointService(exchange, membership, gateway, spoolFactory, telemetry)),
             () -> config);
     closer.register(worker::close);
     var stallMonitor = new StallMonitor(exchange, membership, worker::getStalls);

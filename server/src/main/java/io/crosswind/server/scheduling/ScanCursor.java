@@ -79,6 +79,21 @@ final class ScanCursor {
     return range;
   }
 
+  /** Advances over {@code finished} pages, but leaves the last position to a chunk. */
+  void skipPages(FinishedPages finished) {
+    while (position < endPosition - 1) {
+      long pageCount =
+          Math.min(
+              endPosition - 1 - position,
+              finished.countDownward(layout.createRange(position, position + 1)));
+      if (pageCount == 0) {
+        return;
+      }
+      position += pageCount;
+      finishedPageCount += pageCount;
+    }
+  }
+
   void finishChunk(long pageCount, double seconds) {
     raiseMinimumForFixedTime(pageCount, seconds);
     finishedPageCount += pageCount;

@@ -68,6 +68,7 @@ public final class ScanSchedule {
   public final class Scan extends ChunkOrder.Entry implements AutoCloseable {
     private final TableName table;
 
+    private FinishedPages finishedPages = FinishedPages.NONE;
     private @Nullable ScanGroup group;
     private @Nullable CompletableFuture<Chunk> request;
 
@@ -83,10 +84,21 @@ public final class ScanSchedule {
         if (cursor.isExhausted()) {
           return Optional.empty();
         }
+        cursor.skipPages(finishedPages);
+        if (group != null) {
+          group.skipTo(cursor.getPosition());
+        }
         var future = new CompletableFuture<Chunk>();
         request = future;
         grantChunks();
         return Optional.of(future);
+      }
+    }
+
+    /** Spares later chunks and reads most of {@code pages}. A chunk may still overlap them. */
+    public void skipPages(FinishedPages pages) {
+      synchronized (ScanSchedule.this) {
+        finishedPages = pages;
       }
     }
 

@@ -529,8 +529,7 @@ final class OwnedServer implements AutoCloseable {
             isOverBudget
                 || error.sqlState().matches("(28|3D).*")
                 || (error.cause() != QueryError.Cause.NO_REACHABLE_SERVER
-                    && System.nanoTime() - outageStartNanos
-                        > LASTING_OUTAGE.toNanos());
+                    && System.nanoTime() - outageStartNanos > LASTING_OUTAGE.toNanos());
         wasAttemptRejected = !error.sqlState().startsWith("08");
         if (System.nanoTime() - attemptStartNanos < LAST_ATTEMPT_TIMEOUT.toNanos()) {
           stallDetector.clearStall();

@@ -49,10 +49,17 @@ final class ParallelStatements implements AutoCloseable {
 
   /** Starts {@code statement}. The calls of {@code onSuccess} do not overlap. */
   void startStatement(SourceStatement statement, Consumer<SourceTiming> onSuccess) {
+    startStatement(statement, _ -> {}, onSuccess);
+  }
+
+  /** {@code recorder} gets each batch too. */
+  void startStatement(
+      SourceStatement statement, Consumer<Batch> recorder, Consumer<SourceTiming> onSuccess) {
     threads.execute(() -> {
       try {
         SourceTiming timing =
-            executor.executeStatement(statement, createListener(), this::appendBatch, token);
+            executor.executeStatement(
+                statement, createListener(), batch -> appendBatch(batch, recorder), token);
         synchronized (this) {
           onSuccess.accept(timing);
         }
@@ -70,8 +77,9 @@ final class ParallelStatements implements AutoCloseable {
     token.throwIfCancelled();
   }
 
-  private synchronized void appendBatch(Batch batch) {
+  private synchronized void appendBatch(Batch batch, Consumer<Batch> recorder) {
     output.accept(batch);
+    recorder.accept(batch);
   }
 
   private StatementListener createListener() {

@@ -30,6 +30,9 @@ public interface ServerSession extends AutoCloseable {
   record RecoveryProgress(
       @Nullable Long receivedOffset, double commitAgeSeconds, double commitEpochSeconds) {}
 
+  /** A snapshot that other sessions can import under {@code identifier}, while it is open. */
+  record ExportedSnapshot(String identifier, SnapshotReport report) {}
+
   /** A consistent view of the server's data. */
   interface Snapshot extends AutoCloseable {
     /**
@@ -50,6 +53,15 @@ public interface ServerSession extends AutoCloseable {
      * open, and not for a single statement.
      */
     Snapshot addReference();
+
+    /** Returns empty unless the snapshot is open, and the server has confirmed its export. */
+    Optional<ExportedSnapshot> findExport();
+
+    /**
+     * Returns whether the rows that {@code statement} has returned depend on this snapshot alone,
+     * and not on a foreign table or on its transaction's time.
+     */
+    boolean isReproducible(SourceStatement statement);
 
     @Override
     void close();
@@ -78,6 +90,12 @@ public interface ServerSession extends AutoCloseable {
 
   /** Like {@link #reserveSnapshot}, but returns empty unless connections are to spare. */
   Optional<Snapshot> tryReserveSnapshot();
+
+  /**
+   * Keeps another gateway's snapshot open, on a connection that it occupies. Returns empty if no
+   * connection is to spare, or unless {@link #canShareSnapshots}. Throws if the snapshot is gone.
+   */
+  Optional<Snapshot> tryImportSnapshot(ExportedSnapshot original);
 
   /** Returns for how long {@link #reserveSnapshot} has had no connection to offer. */
   double getReservationStallSeconds();

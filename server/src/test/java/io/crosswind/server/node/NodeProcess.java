@@ -1,5 +1,6 @@
 package io.crosswind.server.node;
 
+import io.crosswind.server.cli.Main;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
@@ -13,6 +14,12 @@ import java.util.List;
 record NodeProcess(Process process, int sqlPort, Path logFile) implements AutoCloseable {
   /** {@code directory} holds {@code crosswind.yaml}, and receives the node's data and log. */
   static NodeProcess startNode(Path directory, NodeConfig node) throws IOException {
+    return startNode(directory, node, Main.class);
+  }
+
+  /** {@code mainClass} gets the arguments of {@link Main}. */
+  static NodeProcess startNode(Path directory, NodeConfig node, Class<?> mainClass)
+      throws IOException {
     Path logFile = directory.resolve(node.id() + ".log");
     Process process =
         new ProcessBuilder(
@@ -25,7 +32,7 @@ record NodeProcess(Process process, int sqlPort, Path logFile) implements AutoCl
                 "--sun-misc-unsafe-memory-access=allow",
                 "-cp",
                 System.getProperty("java.class.path"),
-                "io.crosswind.server.cli.Main",
+                mainClass.getName(),
                 "server",
                 "--config=" + directory.resolve("crosswind.yaml"),
                 "--node=" + node.id(),

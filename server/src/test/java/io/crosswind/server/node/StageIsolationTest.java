@@ -2,6 +2,9 @@ package io.crosswind.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.server.cli.Main;
+import io.crosswind.server.cluster.membership.GossipMembership;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.http.ApiClient;
@@ -9,17 +12,25 @@ import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A query that has lost a node runs its large stages outside the heaps of the other nodes. */
+/**
+ * A query whose node has run out of memory runs its large stages outside the other nodes' heaps.
+ */
 class StageIsolationTest {
   private static final String ISOLATION_MESSAGE =
       "runs in the private PostgreSQL after the loss of a node";
@@ -54,6 +65,13 @@ class StageIsolationTest {
       Path resultDirectory = cluster.getDataDirectory(2).resolve("results");
       Files.delete(resultDirectory);
       Files.createFile(resultDirectory);
+      assertThat(client.getPath(client.waitForQuery(client.postSql(SQL)) + "/results").body())
+          .contains("39999");
+      assertThat(registry.counter("crosswind.stage.isolations").count()).isZero();
+
+      for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
+        restartWithFullHeap(cluster, nodeIndex);
+      }
       // PostgreSQL would run a range join as a nested loop.
       String rangeJoin =
           "SELECT count(DISTINCT n.note || c.name) FROM sales.gated_notes n JOIN crm.customers c ON n.id % 20 BETWEEN c.id - 1 AND c.id - 1";
@@ -69,8 +87,10 @@ class StageIsolationTest {
     }
   }
 
-  @Test
-  void largeStageRunsInPostgresAfterItsWorkerIsKilled(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void largeStageRunsInPostgresOnlyIfItsWorkerRanOutOfMemory(
+      boolean exhaustsHeap, @TempDir Path directory) throws Exception {
     // The slow link keeps the join beside the notes, on the node that is killed.
     String conditions =
         """
@@ -82,18 +102,49 @@ class StageIsolationTest {
         SELECT count(n.note || c.id::text) - 20001
         FROM (TABLE sales.gated_notes UNION ALL TABLE sales.old_notes) n FULL JOIN crm.customers c ON c.id = n.id % 20 + 1\
         """;
-    assertThat(killGatewayDuringQuery(directory, conditions, sql)).contains(ISOLATION_MESSAGE);
+    assertThat(
+            endGatewayDuringQuery(directory, conditions, sql, exhaustsHeap)
+                .contains(ISOLATION_MESSAGE))
+        .isEqualTo(exhaustsHeap);
   }
 
   @Test
-  void largeStageStaysInJavaAfterANodeWithoutOperatorsIsKilled(@TempDir Path directory)
+  void largeStageStaysInJavaAfterANodeWithoutOperatorsRanOutOfMemory(@TempDir Path directory)
       throws Exception {
-    assertThat(killGatewayDuringQuery(directory, "", SQL)).doesNotContain(ISOLATION_MESSAGE);
+    assertThat(endGatewayDuringQuery(directory, "", SQL, true)).doesNotContain(ISOLATION_MESSAGE);
+  }
+
+  /** Runs a node, and fills its heap once the standard input has ended. */
+  static final class HeapExhaustingMain {
+    private static final List<byte[]> RETAINED_ARRAYS = new ArrayList<>();
+
+    private HeapExhaustingMain() {}
+
+    public static void main(String[] arguments) throws IOException {
+      Thread.ofPlatform().start(() -> Main.main(arguments));
+      System.in.readAllBytes();
+      while (RETAINED_ARRAYS.add(new byte[256 << 10])) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
+      }
+    }
+  }
+
+  private static void restartWithFullHeap(TestCluster cluster, int nodeIndex) throws IOException {
+    var membership = (GossipMembership) cluster.getCluster(nodeIndex).getMembership();
+    var observer = (GossipMembership) cluster.getCluster(1 - nodeIndex).getMembership();
+    membership.setHeapCheck(() -> true);
+    TestPostgres.waitUntil(() ->
+        observer
+            .findStatus(membership.getLocalNode())
+            .filter(status -> status.role().isHeapNearlyFull())
+            .isPresent());
+    cluster.restartNode(nodeIndex, UnaryOperator.identity());
+    cluster.waitUntilReady(nodeIndex);
   }
 
   /** Returns the logs of the surviving nodes. */
-  private static String killGatewayDuringQuery(Path directory, String assumedConditions, String sql)
-      throws Exception {
+  private static String endGatewayDuringQuery(
+      Path directory, String assumedConditions, String sql, boolean exhaustsHeap) throws Exception {
     directory.toFile().setExecutable(true, false);
     try (var source = new TestPostgres(directory.resolve("source"));
         PostgresConnection gate = source.openConnection("postgres")) {
@@ -111,7 +162,7 @@ class StageIsolationTest {
       List<NodeConfig> nodes = TestConfigs.createConfig(directory, 3, sections).nodes();
       try (var executor = Executors.newVirtualThreadPerTaskExecutor();
           var coordinator = NodeProcess.startNode(directory, nodes.get(0));
-          var gateway = NodeProcess.startNode(directory, nodes.get(1));
+          var gateway = NodeProcess.startNode(directory, nodes.get(1), HeapExhaustingMain.class);
           var spare = NodeProcess.startNode(directory, nodes.get(2))) {
         coordinator.waitUntilQuerySucceeds(
             "SELECT FROM crosswind.sources WHERE source = 'sales' AND gateway = 'n1'");
@@ -131,7 +182,12 @@ class StageIsolationTest {
             source.queryLong("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
                 == 1);
 
-        gateway.process().destroyForcibly().onExit().join();
+        if (exhaustsHeap) {
+          gateway.process().getOutputStream().close();
+        } else {
+          gateway.process().destroyForcibly();
+        }
+        gateway.process().onExit().join();
         gate.executeScript("SELECT pg_advisory_unlock(42)");
 
         assertThat(rows.get()).containsExactly("39999");

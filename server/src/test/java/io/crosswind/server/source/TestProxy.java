@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicReference;
  * Forwards loopback connections to a port, and can delay or hold back everything that the server
  * sends.
  */
-final class TestProxy implements AutoCloseable {
+public final class TestProxy implements AutoCloseable {
   private static final String BACKEND_KEY_DATA_HEADER = "K\0\0\0\f";
 
   private static final String DISCONNECT_CHECK_KEY = "\0client_connection_check_interval\0";
@@ -38,7 +38,7 @@ final class TestProxy implements AutoCloseable {
   private final Set<Socket> workerSockets = ConcurrentHashMap.newKeySet();
   private final Set<Socket> droppedSockets = ConcurrentHashMap.newKeySet();
 
-  TestProxy(int serverPort, Duration responseDelay) throws IOException {
+  public TestProxy(int serverPort, Duration responseDelay) throws IOException {
     this.responseDelay = responseDelay;
     serverPorts = List.of(serverPort);
     Thread.startVirtualThread(this::acceptConnections);
@@ -49,7 +49,7 @@ final class TestProxy implements AutoCloseable {
     serverPorts = List.of(ports);
   }
 
-  int getPort() {
+  public int getPort() {
     return listener.getLocalPort();
   }
 
@@ -58,7 +58,7 @@ final class TestProxy implements AutoCloseable {
   }
 
   /** Holds back one connection, from its next response that contains {@code text} on. */
-  void holdConnection(String text) {
+  public void holdConnection(String text) {
     heldText.set(text);
   }
 

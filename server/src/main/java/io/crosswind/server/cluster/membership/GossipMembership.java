@@ -44,6 +44,9 @@ public final class GossipMembership implements Membership {
   private static final Duration RECONNECTION_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration RECONNECTION_POLL_INTERVAL = Duration.ofMillis(25);
 
+  /** Outlasts the inputs of a stage that is retried after the loss of a node. */
+  private static final Duration HEAP_EXHAUSTION_RETENTION = Duration.ofHours(1);
+
   private record FetchGateways() implements Exchange.UrgentRequest {}
 
   private record FetchViews() {}
@@ -73,6 +76,9 @@ public final class GossipMembership implements Membership {
   private volatile long logId;
   private volatile long lastLeaderLogId;
   private volatile BooleanSupplier isLogComplete = () -> true;
+  private volatile BooleanSupplier isHeapNearlyFull = () -> false;
+  private volatile long heapExhaustionNanos =
+      System.nanoTime() - HEAP_EXHAUSTION_RETENTION.toNanos();
   private volatile boolean isStopping;
   private volatile Optional<String> diskProblem = Optional.empty();
   private volatile Optional<String> logProblem = Optional.empty();
@@ -233,6 +239,18 @@ public final class GossipMembership implements Membership {
   public boolean isConnected(String node, String server) {
     Peer peer = peers.get(node);
     return peer != null && peer.status().role().connectedServers().contains(server);
+  }
+
+  @Override
+  public Optional<String> findOtherConnectedNode(String server) {
+    return listNodes().stream()
+        .map(NodeConfig::id)
+        .filter(node ->
+            !node.equals(localNode)
+                && isConnected(node, server)
+                && isAlive(node)
+                && !isDraining(node))
+        .findFirst();
   }
 
   /** A node that knows no leader may be cut off itself, and so counts every node as alive. */
@@ -478,6 +496,15 @@ public final class GossipMembership implements Membership {
     }
   }
 
+  public void setHeapCheck(BooleanSupplier check) {
+    isHeapNearlyFull = check;
+  }
+
+  @Override
+  public boolean hasRecentHeapExhaustion() {
+    return System.nanoTime() - heapExhaustionNanos < HEAP_EXHAUSTION_RETENTION.toNanos();
+  }
+
   public void setLogCompletenessCheck(BooleanSupplier check) {
     isLogComplete = check;
   }
@@ -537,7 +564,8 @@ public final class GossipMembership implements Membership {
             findLeaderTerm(raft).isPresent() ? null : raft.lastPosition(),
             servers.reachability(),
             raft.voterChangeCount(),
-            servers.connectedServers());
+            servers.connectedServers(),
+            isHeapNearlyFull.getAsBoolean());
     recordCommit(raft.committedPosition());
     boolean isChanged =
         findStatus(localNode).filter(status -> status.role().equals(role)).isEmpty();
@@ -631,6 +659,9 @@ public final class GossipMembership implements Membership {
     peers.forEach((node, peer) -> {
       if (peer.isUp() && !exchange.isReachable(node)) {
         LOGGER.warn("node {} is down", node);
+        if (peer.status().role().isHeapNearlyFull()) {
+          heapExhaustionNanos = System.nanoTime();
+        }
         peers.put(node, new Peer(peer.status(), peer.statusNanos(), false, System.nanoTime()));
       }
     });

@@ -71,6 +71,18 @@ public interface Membership {
     return false;
   }
 
+  /**
+   * Returns another live node that has a session with {@code server}, as its standby gateway has.
+   */
+  default Optional<String> findOtherConnectedNode(String server) {
+    return Optional.empty();
+  }
+
+  /** Returns whether a node has lately gone down while its heap was nearly full. */
+  default boolean hasRecentHeapExhaustion() {
+    return false;
+  }
+
   /** Returns whether fencing the session of {@code node} with {@code server} could fail a query. */
   default boolean mayUseSession(String node, String server) {
     return false;

@@ -69,5 +69,6 @@ public record NodeStatus(
       @Nullable LogPosition leaderlessLastPosition,
       Map<String, Boolean> serverReachability,
       int voterChangeCount,
-      Set<String> connectedServers) {}
+      Set<String> connectedServers,
+      boolean isHeapNearlyFull) {}
 }

@@ -33,6 +33,7 @@ public record Assignment(
    * @param storedAttempt the attempt number of a stored query, whose stages a later attempt may
    *     adopt; 0 if the query ends with its coordinator
    * @param hasLostNode whether a node has failed while it coordinated or ran this query
+   * @param hasLostSecondNode whether that has happened twice
    */
   public record QueryContext(
       String queryId,
@@ -41,7 +42,8 @@ public record Assignment(
       long timeoutMillis,
       int storedAttempt,
       AssumedConditions assumedConditions,
-      boolean hasLostNode) {
+      boolean hasLostNode,
+      boolean hasLostSecondNode) {
     /** Every attempt after the first follows the loss of a coordinator. */
     public QueryContext(
         String queryId,
@@ -57,18 +59,34 @@ public record Assignment(
           timeoutMillis,
           storedAttempt,
           assumedConditions,
-          storedAttempt > 1);
+          storedAttempt > 1,
+          storedAttempt > 2);
     }
 
     /** Returns the context of several queries, whose stages none of them may adopt. */
     public QueryContext toShared(long maxTimeoutMillis) {
       return new QueryContext(
-          queryId, user, settings, maxTimeoutMillis, 0, assumedConditions, hasLostNode);
+          queryId,
+          user,
+          settings,
+          maxTimeoutMillis,
+          0,
+          assumedConditions,
+          hasLostNode,
+          hasLostSecondNode);
     }
 
-    public QueryContext withLostNode() {
+    /** Returns the context after {@code nodeCount} further losses. */
+    public QueryContext withLostNodes(int nodeCount) {
       return new QueryContext(
-          queryId, user, settings, timeoutMillis, storedAttempt, assumedConditions, true);
+          queryId,
+          user,
+          settings,
+          timeoutMillis,
+          storedAttempt,
+          assumedConditions,
+          hasLostNode || nodeCount > 0,
+          hasLostSecondNode || nodeCount > (hasLostNode ? 0 : 1));
     }
   }
 

@@ -2,6 +2,7 @@ package io.crosswind.server.execution.worker;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.plan.Site;
+import io.crosswind.server.execution.checkpoint.CheckpointedSite;
 import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.source.SnapshotLease;
 import io.crosswind.server.source.SourceGateway;
@@ -10,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,7 @@ final class SiteSnapshot {
   private final Site.Server site;
 
   private final SnapshotLease lease;
+  private final CheckpointedSite statements;
   private final boolean isSingleStatement;
   private final long openNanos = System.nanoTime();
   private SnapshotLedger ledger;
@@ -38,12 +41,17 @@ final class SiteSnapshot {
   private boolean isClosed;
 
   SiteSnapshot(
-      SourceGateway gateway, Site.Server site, long firstStageCount, SnapshotLedger ledger) {
+      SourceGateway gateway,
+      Site.Server site,
+      long firstStageCount,
+      SnapshotLedger ledger,
+      BiFunction<SnapshotLease, Boolean, CheckpointedSite> siteFactory) {
     this.site = site;
     this.ledger = ledger;
     isSingleStatement = firstStageCount == 1;
     hasGracePeriod = !isSingleStatement;
     lease = gateway.openSnapshot(site.server(), isSingleStatement);
+    statements = siteFactory.apply(lease, isSingleStatement);
   }
 
   /**
@@ -87,7 +95,7 @@ final class SiteSnapshot {
 
   /** Must be called after a statement, before its output finishes. */
   synchronized void recordReport() {
-    lease
+    statements
         .findReport()
         .ifPresent(newReport -> {
           report = newReport;
@@ -113,6 +121,10 @@ final class SiteSnapshot {
     return isClosed || lease.isUnbound()
         ? OptionalLong.empty()
         : OptionalLong.of(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openNanos));
+  }
+
+  CheckpointedSite getStatements() {
+    return statements;
   }
 
   SnapshotLease getLease() {

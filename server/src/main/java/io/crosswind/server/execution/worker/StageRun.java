@@ -21,7 +21,6 @@ import io.crosswind.server.engine.PostgresAlgorithms;
 import io.crosswind.server.engine.runtime.MemoryReservation;
 import io.crosswind.server.engine.runtime.StageFlow;
 import io.crosswind.server.source.PartitionProof;
-import io.crosswind.server.source.SnapshotLease;
 import io.crosswind.server.source.SourceStatement;
 import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
@@ -280,7 +279,6 @@ final class StageRun {
 
   private void executeAtSource(Operation.SourceSql sql, List<List<Spool>> inputs) {
     SiteSnapshot siteSnapshot = Objects.requireNonNull(snapshot);
-    SnapshotLease lease = siteSnapshot.getLease();
     List<SourceStatement.Input> parameters = new ArrayList<>();
     for (int index = 0; index < inputs.size(); index++) {
       List<Batch> batches = StageInputs.collectParameter(inputs.get(index), cancellation);
@@ -316,7 +314,8 @@ final class StageRun {
           appendBatch(batch);
           output.throttleWriter(cancellation);
         };
-    clock.applyTiming(lease.execute(statement, clock, sink, cancellation));
+    clock.applyTiming(
+        siteSnapshot.getStatements().executeStatement(statement, clock, sink, cancellation));
     siteSnapshot.recordReport();
   }
 
@@ -324,7 +323,8 @@ final class StageRun {
   private void evaluateRelation(Operation.Evaluate evaluation, List<List<Spool>> inputs) {
     boolean isBlocking = OperatorSlots.hasBlockingOperator(evaluation.relation());
     if (isBlocking
-        && context.hasLostNode()
+        && (context.hasLostSecondNode()
+            || (context.hasLostNode() && services.membership().hasRecentHeapExhaustion()))
         && !PostgresAlgorithms.hasQuadraticOperator(evaluation.relation())
         && tryEvaluateIsolated(evaluation, inputs)) {
       return;

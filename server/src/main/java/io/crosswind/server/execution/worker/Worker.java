@@ -79,6 +79,7 @@ public final class Worker implements AutoCloseable {
               services.localSlots().checkRunningStages();
               operatorSlots.checkRunningStages();
               releaseOrphans();
+              services.checkpoints().releaseExpiredCheckpoints();
               offers.releaseOlderThan(OfferedExecutions.TIMEOUT_NANOS);
             });
   }

@@ -14,6 +14,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.engine.Engine;
 import io.crosswind.server.engine.runtime.MemoryReservation;
 import io.crosswind.server.engine.runtime.PartitionedRows;
+import io.crosswind.server.execution.checkpoint.CheckpointOwner;
 import io.crosswind.server.execution.stream.InboundStream;
 import io.crosswind.server.execution.stream.OutboundStream;
 import io.crosswind.server.execution.stream.StreamChunk;
@@ -135,7 +136,7 @@ final class WorkerExecution {
     }
     lastAssignment = assignment;
 
-    openSnapshots(newTasks, activeReporter.getCoordinator(), assignment.ageNanos());
+    openSnapshots(newTasks, activeReporter.getCoordinator(), assignment);
     Map<Long, FragmentReportTrigger> triggers = new HashMap<>();
     for (Assignment.StageTask task : newTasks) {
       FragmentReportTrigger trigger =
@@ -311,16 +312,31 @@ final class WorkerExecution {
   }
 
   private void openSnapshots(
-      List<Assignment.StageTask> newTasks, String coordinator, long ageNanos) {
+      List<Assignment.StageTask> newTasks, String coordinator, Assignment assignment) {
+    Assignment.QueryContext context = assignment.context();
     Map<Site, Long> stageCounts =
         newTasks.stream()
             .map(Assignment.StageTask::stage)
             .collect(Collectors.groupingBy(Stage::site, Collectors.counting()));
     stageCounts.forEach((site, stageCount) -> {
       if (site instanceof Site.Server server && !snapshots.containsKey(site)) {
-        var snapshot = new SiteSnapshot(services.gateway(), server, stageCount, ledger);
+        var owner =
+            new CheckpointOwner(
+                context.queryId(),
+                context.user(),
+                executionId,
+                context.storedAttempt(),
+                server.server());
+        var snapshot =
+            new SiteSnapshot(
+                services.gateway(),
+                server,
+                stageCount,
+                ledger,
+                (lease, isSingleStatement) ->
+                    services.checkpoints().openSite(owner, lease, isSingleStatement, cancellation));
         snapshots.put(site, snapshot);
-        snapshot.getLease().setQueryAge(ageNanos);
+        snapshot.getLease().setQueryAge(assignment.ageNanos());
         services.balancer().watchLease(snapshot.getLease(), server, coordinator, executionId);
       }
     });

@@ -5,6 +5,7 @@ import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.engine.Engine;
 import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.execution.checkpoint.CheckpointService;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.source.SourceGateway;
 import io.crosswind.server.telemetry.Telemetry;
@@ -19,4 +20,5 @@ public record WorkerServices(
     Engine engine,
     SpoolFactory spoolFactory,
     Telemetry telemetry,
-    ReplicaBalancer balancer) {}
+    ReplicaBalancer balancer,
+    CheckpointService checkpoints) {}

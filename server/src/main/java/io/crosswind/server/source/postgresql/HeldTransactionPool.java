@@ -24,6 +24,7 @@ final class HeldTransactionPool {
   private static final Duration RESERVE_DELAY = Duration.ofSeconds(1);
   private static final Duration REVOCATION_DELAY = Duration.ofSeconds(2);
   private static final Duration ACQUISITION_TIMEOUT = Duration.ofSeconds(30);
+  private static final int MAX_IMPORT_COUNT = 2;
 
   private final PostgresSession session;
   private int maxWorkerCount;
@@ -78,6 +79,11 @@ final class HeldTransactionPool {
   /** Like {@link #tryAcquireTransaction}, but leaves half to the queries that must have one. */
   synchronized Optional<HeldTransaction> tryAcquireSpareTransaction() {
     return tryCreateTransaction(regularCount / 2);
+  }
+
+  /** Returns a transaction for another gateway's snapshot. A standby gateway has three workers. */
+  synchronized Optional<HeldTransaction> tryAcquireImportTransaction() {
+    return tryCreateTransaction(Math.min(MAX_IMPORT_COUNT, maxCount));
   }
 
   /** Waits for a transaction whose snapshot is taken after {@code notBeforeNanos}. */

@@ -178,7 +178,19 @@ final class PostgresSession implements ServerSession {
 
   @Override
   public double getReservationStallSeconds() {
-    return heldTransactions.getStallSeconds();
+    return canShareSnapshots() ? 0 : heldTransactions.getStallSeconds();
+  }
+
+  @Override
+  public Optional<Snapshot> tryImportSnapshot(ExportedSnapshot original) {
+    if (!canShareSnapshots()) {
+      return Optional.empty();
+    }
+    return heldTransactions
+        .tryAcquireImportTransaction()
+        .map(transaction ->
+            ImportedSnapshot.importSnapshot(original, heldTransactions, transaction, sessionToken))
+        .map(export -> new PostgresSnapshot(this, exporters, export));
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.query.SnapshotReport;
+import io.crosswind.server.source.ServerSession.ExportedSnapshot;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread safety: {@link ExporterPool} holds its lock during every call.
  */
-final class SnapshotExporter {
+final class SnapshotExporter implements LeaseCounter {
   /** The gates of this many future exports are always locked. */
   private static final int GATE_COUNT = 16;
 
@@ -54,21 +55,18 @@ final class SnapshotExporter {
   /** {@code transactionOffset} is the backend's transaction number minus the connection's count. */
   private record Counters(String backend, long transactionOffset) {}
 
-  /** What the server answered. */
-  record Confirmation(String identifier, SnapshotReport report) {}
-
   /**
    * An export that may still be in flight.
    *
    * @param gateKey with {@code gate}, the key of the advisory lock that the export releases
    */
   record Export(
-      SnapshotExporter exporter,
+      LeaseCounter exporter,
       long requestNanos,
       @Nullable String predictedIdentifier,
       String gateKey,
       int gate,
-      CompletableFuture<Confirmation> confirmation) {}
+      CompletableFuture<ExportedSnapshot> confirmation) {}
 
   /** Locks the first gates, and learns the counters from a first export. */
   SnapshotExporter(ControlConnection control, ServerConfig server) {
@@ -129,12 +127,14 @@ final class SnapshotExporter {
         result.thenApply(rows -> confirmExport(rows.getFirstRow(), transactionCount)));
   }
 
-  void addLease() {
+  @Override
+  public void addLease() {
     leaseCount++;
   }
 
   /** Ends the transaction, and with it all its snapshots, if this was the last lease. */
-  void removeLease() {
+  @Override
+  public void removeLease() {
     if (--leaseCount == 0) {
       control.commitTransaction();
     }
@@ -145,11 +145,12 @@ final class SnapshotExporter {
     return leaseCount == 0 ? 0 : System.nanoTime() - transactionStartNanos;
   }
 
-  boolean hasLeases() {
+  @Override
+  public boolean hasLeases() {
     return leaseCount > 0;
   }
 
-  private Confirmation confirmExport(CommandResult.Row row, long transactionCount) {
+  private ExportedSnapshot confirmExport(CommandResult.Row row, long transactionCount) {
     String identifier = row.getString(3);
     Matcher matcher = IDENTIFIER_PATTERN.matcher(identifier);
     counters =
@@ -157,6 +158,6 @@ final class SnapshotExporter {
             ? new Counters(
                 matcher.group(1), Long.parseLong(matcher.group(2), 16) - transactionCount)
             : null;
-    return new Confirmation(identifier, createReport(server, row));
+    return new ExportedSnapshot(identifier, createReport(server, row));
   }
 }

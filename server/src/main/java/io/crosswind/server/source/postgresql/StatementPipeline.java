@@ -18,9 +18,9 @@ import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PackedRows;
 import io.crosswind.server.postgres.RowReader;
 import io.crosswind.server.query.SnapshotReport;
+import io.crosswind.server.source.ServerSession.ExportedSnapshot;
 import io.crosswind.server.source.SourceErrors;
 import io.crosswind.server.source.SourceStatement;
-import io.crosswind.server.source.postgresql.SnapshotExporter.Confirmation;
 import io.crosswind.server.source.postgresql.SnapshotExporter.Export;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -341,7 +341,7 @@ final class StatementPipeline implements AutoCloseable {
         Command.of("SET TRANSACTION SNAPSHOT " + SqlText.quoteLiteral(identifier))
             .withResultListener(_ -> {
               // Not cancellable: an exception here would close the connection.
-              Confirmation confirmation = new CancellationToken().await(pending.confirmation());
+              ExportedSnapshot confirmation = new CancellationToken().await(pending.confirmation());
               if (!confirmation.identifier().equals(identifier)) {
                 throw new QueryException(
                     SqlState.SERIALIZATION_FAILURE,

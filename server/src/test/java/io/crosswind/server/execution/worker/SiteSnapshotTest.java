@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.crosswind.planner.plan.Site;
+import io.crosswind.server.execution.checkpoint.CheckpointedSite;
 import io.crosswind.server.postgres.TestPostgres;
 import io.crosswind.server.source.TestGateway;
 import java.io.IOException;
@@ -59,7 +60,11 @@ class SiteSnapshotTest {
   private static SiteSnapshot openSnapshot() {
     var snapshot =
         new SiteSnapshot(
-            gateway.gateway, new Site.Server("s", "s", "n0", 0), 2, new SnapshotLedger());
+            gateway.gateway,
+            new Site.Server("s", "s", "n0", 0),
+            2,
+            new SnapshotLedger(),
+            (lease, _) -> CheckpointedSite.withoutCheckpoint(lease));
     assertThat(snapshot.addStage()).isTrue();
     return snapshot;
   }
