@@ -6,6 +6,7 @@ import io.crosswind.server.batch.ByteBudget;
 import io.crosswind.server.batch.EncodedBatch;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolFactory;
+import io.crosswind.server.batch.SpoolScope;
 import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.scheduling.PageRange;
 import io.crosswind.server.source.ServerSession;
@@ -23,7 +24,7 @@ final class StoredCheckpoint implements AutoCloseable {
   /** The rows of one statement so far. Whoever takes them must close them. */
   final class Statement implements AutoCloseable {
     final StatementKey key;
-    final Spool rows = spoolFactory.createDiskSpool(owner.user());
+    final Spool rows = spoolFactory.createDiskSpool(owner.user(), new SpoolScope());
     final List<PageRange> ranges = new ArrayList<>();
     boolean isComplete;
     private long byteCount;
