@@ -50,4 +50,9 @@ public interface Dialect {
    * session's portable settings prescribe, given that the source has the session's time zone rules.
    */
   boolean printsSessionText(String source);
+
+  /** Returns why {@link #canEvaluate} is false, as a clause for users. */
+  default String describeObstacle(Scalar scalar, String source) {
+    return "the source's SQL has no exact equivalent";
+  }
 }

@@ -22,6 +22,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL 14 and later. */
@@ -139,6 +140,17 @@ public final class PostgresDialect implements Dialect {
   @Override
   public boolean printsSessionText(String source) {
     return true;
+  }
+
+  @Override
+  public String describeObstacle(Scalar scalar, String source) {
+    Set<String> obstacles = new TreeSet<>();
+    for (Requirement requirement : new Portability(settings).addScalar(scalar)) {
+      if (!meetsAll(Set.of(requirement), source)) {
+        obstacles.add(requirement.describeViolation());
+      }
+    }
+    return String.join("; ", obstacles);
   }
 
   /** A source checks a domain's constraints, which the NULL of an outer join need not satisfy. */

@@ -8,6 +8,7 @@ import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.cost.WorkModel;
+import io.crosswind.planner.physical.UnpushedCondition;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Stage;
@@ -88,6 +89,11 @@ public final class CopySelector implements PlanSpace {
   public synchronized List<Plan> listRivals(
       Plan plan, Stage late, boolean keepsShape, CostModel costModel, ExecutionProgress progress) {
     return requireNonNull(planSpace).listRivals(plan, late, keepsShape, costModel, progress);
+  }
+
+  @Override
+  public synchronized List<UnpushedCondition> listUnpushedConditions() {
+    return requireNonNull(planSpace).listUnpushedConditions();
   }
 
   @Override

@@ -18,6 +18,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.physical.Chooser;
 import io.crosswind.planner.physical.LogicalQuery;
 import io.crosswind.planner.physical.PlanBuilder;
+import io.crosswind.planner.physical.UnpushedCondition;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Input;
 import io.crosswind.planner.plan.Operation;
@@ -215,6 +216,11 @@ public final class PlanSearch implements PlanSpace {
       }
     }
     return rivals;
+  }
+
+  @Override
+  public List<UnpushedCondition> listUnpushedConditions() {
+    return UnpushedCondition.listConditions(query);
   }
 
   @Override

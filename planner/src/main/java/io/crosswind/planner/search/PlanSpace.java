@@ -2,6 +2,7 @@ package io.crosswind.planner.search;
 
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.WorkModel;
+import io.crosswind.planner.physical.UnpushedCondition;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Stage;
@@ -55,4 +56,9 @@ public interface PlanSpace {
    * Makes later plans assume less than the {@link Operation.Guard} with this ID, which has failed.
    */
   default void recordGuardFailure(long guardId) {}
+
+  /** May be called once a plan has been chosen. */
+  default List<UnpushedCondition> listUnpushedConditions() {
+    return List.of();
+  }
 }

@@ -2,6 +2,7 @@ package io.crosswind.planner.search;
 
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.WorkModel;
+import io.crosswind.planner.physical.UnpushedCondition;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
@@ -29,6 +30,11 @@ public record RestrictedPlanSpace(PlanSpace delegate, Predicate<String> isNodeEx
     return delegate.listRivals(plan, late, keepsShape, costModel, progress).stream()
         .map(rival -> restrictPlan(rival, costModel, progress))
         .toList();
+  }
+
+  @Override
+  public List<UnpushedCondition> listUnpushedConditions() {
+    return delegate.listUnpushedConditions();
   }
 
   @Override

@@ -34,6 +34,7 @@ import io.crosswind.server.local.process.LocalOptions;
 import io.crosswind.server.results.ReplicatedResultStore;
 import io.crosswind.server.source.PromotionStore;
 import io.crosswind.server.source.SourceGateway;
+import io.crosswind.server.source.SourcePlans;
 import io.crosswind.server.source.postgresql.PostgresDriver;
 import io.crosswind.server.source.postgresql.TimeZoneDigest;
 import io.crosswind.server.telemetry.ClusterTelemetry;
@@ -122,6 +123,7 @@ public final class Node implements AutoCloseable {
             spoolFactory,
             dataDirectory.resolve("lag-proofs.json"));
     closer.register(gateway::close);
+    SourcePlans.servePlans(exchange, gateway);
     catalogService =
         new CatalogService(
             initialConfig, membership, exchange, gateway, dataDirectory.resolve("catalog"));

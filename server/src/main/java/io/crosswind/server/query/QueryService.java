@@ -22,7 +22,8 @@ public interface QueryService {
   QueryReport submitQuery(QueryRequest request, @Nullable String idempotencyKey);
 
   /** Returns the lines of EXPLAIN, or of EXPLAIN ANALYZE after running the query. */
-  List<String> explainQuery(QueryRequest request, boolean analyze, CancellationToken cancellation);
+  List<String> explainQuery(
+      QueryRequest request, ExplainOptions options, CancellationToken cancellation);
 
   /**
    * Returns a query's report, after waiting up to {@code waitMillis} for a final state. Returns

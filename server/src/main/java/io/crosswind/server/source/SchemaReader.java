@@ -59,6 +59,11 @@ public interface SchemaReader {
   /** Returns a value that is equal on two servers if their rules for {@code zone} are. */
   String readTimeZoneDigest(String zone);
 
+  /** Returns the lines of the plan for {@code sql} with unknown parameters; empty without one. */
+  default List<String> explainStatement(String sql) {
+    return List.of();
+  }
+
   TableInspector inspectTable(SourceTable table);
 
   /** Returns the server's databases that the role may connect to, except templates. */

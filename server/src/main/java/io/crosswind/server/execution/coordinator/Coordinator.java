@@ -15,6 +15,7 @@ import io.crosswind.server.cluster.querylog.FinishingMark;
 import io.crosswind.server.cluster.querylog.SavedQuery;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.PinnedTable;
+import io.crosswind.server.query.ExplainOptions;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.QueryService;
@@ -136,28 +137,24 @@ public final class Coordinator implements QueryService, AutoCloseable {
 
   @Override
   public List<String> explainQuery(
-      QueryRequest request, boolean analyze, CancellationToken cancellation) {
-    if (analyze) {
+      QueryRequest request, ExplainOptions options, CancellationToken cancellation) {
+    var explainer = new QueryExplainer(request, options, services, cancellation);
+    if (options.isAnalyze()) {
       Submission submission = submit(request, false, null, cancellation);
+      QueryReport report;
       try (StreamedQuery query = new StreamedQuery(submission.attempt(), cancellation)) {
         awaitSave(submission, submission.attempt().getCancellation());
         query.forEachBatch(_ -> {});
         cancellation.await(submission.attempt().finishExecution());
-        return ExplainFormatter.formatReport(query.getReport());
+        report = query.getReport();
       }
+      return explainer.explainReport(
+          PlannedQuery.planQuery(request, Instant.now(), services, cancellation), report);
     }
     PlannedQuery query = PlannedQuery.planQuery(request, Instant.now(), services, cancellation);
     QueryEstimate estimate = estimateQuery(query, false, 0, 0);
-    String localNode = services.membership().getLocalNode();
-    StageGraph graph = new StageGraph(localNode);
-    graph.adoptPlan(query.plan(), query.prediction());
-    return ExplainFormatter.formatPlan(
-        localNode,
-        toMillis(estimate.seconds()),
-        toMillis(estimate.p90Seconds()),
-        ExecutionSummary.create(graph, Map.of(), List.of(), request.receivedNanos(), false)
-            .stages(),
-        request.submitter().access());
+    return explainer.explainPlan(
+        query, toMillis(estimate.seconds()), toMillis(estimate.p90Seconds()));
   }
 
   @Override

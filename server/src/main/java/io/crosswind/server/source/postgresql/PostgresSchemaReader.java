@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.ForeignKey;
@@ -12,6 +13,8 @@ import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ServerConfig;
+import io.crosswind.server.lexer.SqlLexer;
+import io.crosswind.server.lexer.SqlToken;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
@@ -30,7 +33,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link SchemaQueries} on one connection. */
@@ -38,6 +44,11 @@ record PostgresSchemaReader(
     PostgresConnection connection, ServerConfig server, CancellationToken cancellation)
     implements SchemaReader {
   private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  /** Matches {@link Operation.Chunking#formatCondition}. */
+  private static final Pattern CHUNK_CONDITION =
+      Pattern.compile(
+          "\\([\\w\"]+\\.ctid >= \\$\\d+::pg_catalog\\.tid AND [\\w\"]+\\.ctid < \\$\\d+::pg_catalog\\.tid\\)");
 
   /** A stored byte is invalid in UTF-8, or has no equivalent in it. */
   private static final Set<String> CONVERSION_ERROR_STATES = Set.of("22021", "22P05");
@@ -218,6 +229,35 @@ record PostgresSchemaReader(
       }
       return Optional.of(failure.getError().message());
     }
+  }
+
+  /** The chunks of a scan together read the whole table, so their range is left out. */
+  @Override
+  public List<String> explainStatement(String sql) {
+    String unchunkedSql = CHUNK_CONDITION.matcher(sql).replaceAll("true");
+    List<SqlToken> tokens = SqlLexer.tokenizeSql(unchunkedSql);
+    int parameterCount =
+        IntStream.range(1, tokens.size())
+            .filter(index -> tokens.get(index - 1).matches("$"))
+            .map(index -> Integer.parseInt(tokens.get(index).value()))
+            .max()
+            .orElse(0);
+    String name = "crosswind_explain_" + Long.toHexString(ThreadLocalRandom.current().nextLong());
+    List<CommandResult> results =
+        executeCommands(
+            Command.of("BEGIN"),
+            Command.of("SET LOCAL plan_cache_mode = force_generic_plan"),
+            Command.of("SET LOCAL statement_timeout = '2s'"),
+            Command.of("PREPARE " + name + " AS " + unchunkedSql),
+            Command.of(
+                "EXPLAIN EXECUTE "
+                    + name
+                    + (parameterCount == 0
+                        ? ""
+                        : "(NULL" + ", NULL".repeat(parameterCount - 1) + ")")),
+            Command.of("DEALLOCATE " + name),
+            Command.of("ROLLBACK"));
+    return results.get(4).getRows().stream().map(row -> row.getString(0)).toList();
   }
 
   private List<String> readStrings(Command command) {

@@ -158,7 +158,7 @@ public sealed interface Statement {
   /** A parameter's number, or 0 and a constant. */
   record Argument(String constant, int parameterNumber) {}
 
-  record Explain(SqlFragment query, boolean isAnalyze) implements WithQuery {}
+  record Explain(SqlFragment query, boolean isAnalyze, boolean isVerbose) implements WithQuery {}
 
   /**
    * COPY TO.

@@ -185,11 +185,12 @@ public final class StatementParser {
 
   private Statement parseExplain() {
     boolean isAnalyze = false;
+    boolean isVerbose = false;
     boolean hasOptionList = tokens.isAt("(") && !tokens.isAtParenthesizedQuery();
     if (!hasOptionList) {
       isAnalyze = tokens.acceptAnyToken("analyze", "analyse");
-      tokens.acceptTokens("verbose");
-      return new Statement.Explain(tokens.readRemainder(), isAnalyze);
+      isVerbose = tokens.acceptTokens("verbose");
+      return new Statement.Explain(tokens.readRemainder(), isAnalyze, isVerbose);
     }
     tokens.expectTokens("(");
     do {
@@ -200,15 +201,17 @@ public final class StatementParser {
         if (!format.equals("text")) {
           throw createUnsupportedError("EXPLAIN format " + format);
         }
+      } else if (tokens.acceptTokens("verbose")) {
+        isVerbose = tokens.readBooleanOption();
       } else if (tokens.acceptAnyToken(
-          "verbose", "costs", "settings", "buffers", "wal", "timing", "summary")) {
+          "costs", "settings", "buffers", "wal", "timing", "summary")) {
         tokens.readBooleanOption();
       } else {
         throw tokens.createSyntaxError();
       }
     } while (tokens.acceptTokens(","));
     tokens.expectTokens(")");
-    return new Statement.Explain(tokens.readRemainder(), isAnalyze);
+    return new Statement.Explain(tokens.readRemainder(), isAnalyze, isVerbose);
   }
 
   private Statement parseDeclare() {

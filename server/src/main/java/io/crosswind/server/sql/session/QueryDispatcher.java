@@ -12,6 +12,7 @@ import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.local.LocalDatabase;
 import io.crosswind.server.migration.UnrecordedGrantCheck;
 import io.crosswind.server.query.AnalyzedQuery;
+import io.crosswind.server.query.ExplainOptions;
 import io.crosswind.server.query.QueryAccess;
 import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryReport;
@@ -27,6 +28,7 @@ import io.crosswind.server.security.User;
 import io.crosswind.server.sql.evaluation.LocalEvaluator;
 import io.crosswind.server.sql.evaluation.RowStream;
 import io.crosswind.server.sql.parameter.SessionParameters;
+import io.crosswind.server.sql.parser.Statement;
 import io.crosswind.server.sql.parser.StatementParser;
 import io.crosswind.server.sql.policy.UserPolicies;
 import io.crosswind.server.sql.systemcatalog.CatalogRewriter;
@@ -325,7 +327,11 @@ public final class QueryDispatcher {
   }
 
   List<String> explainQuery(
-      Client client, QueryRequest request, boolean isAnalyze, CancellationToken cancellation) {
+      Client client,
+      QueryRequest request,
+      Statement.Explain explain,
+      CancellationToken cancellation) {
+    boolean isAnalyze = explain.isAnalyze();
     QueryRequest authorized = requests.authorizeRequest(client, request);
     if (isAnalyze && MonitorRewriter.needsMonitorLogin(authorized.query())) {
       throw new QueryException(
@@ -337,7 +343,8 @@ public final class QueryDispatcher {
     }
     return queryService.explainQuery(
         attachSubmitter("explain_analyze", client, authorized, /* maxStalenessMillis= */ 0),
-        isAnalyze,
+        new ExplainOptions(
+            isAnalyze, explain.isVerbose(), accessControl.getUser(client).canReadAllTables()),
         cancellation);
   }
 

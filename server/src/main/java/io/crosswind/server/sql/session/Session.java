@@ -488,8 +488,7 @@ public final class Session implements AutoCloseable {
         QueryRequest query =
             queryStarter.createRequest(portal, portal.prepared.getQuery(), receivedNanos, request);
         List<String> lines =
-            dispatcher.explainQuery(
-                role.resolveClient(portal.parameters), query, explain.isAnalyze(), request);
+            dispatcher.explainQuery(role.resolveClient(portal.parameters), query, explain, request);
         yield RowStream.ofRows(1, lines.stream().map(List::of).toList());
       }
       case Statement.Show(String name) ->
