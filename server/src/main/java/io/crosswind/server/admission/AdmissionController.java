@@ -1,5 +1,10 @@
 package io.crosswind.server.admission;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.LoadState;
 import io.crosswind.planner.error.QueryError;
@@ -11,12 +16,19 @@ import io.crosswind.server.config.LimitsConfig;
 import io.crosswind.server.config.LoadBalancingPolicy;
 import io.crosswind.server.config.PlannerConfig;
 import io.crosswind.server.telemetry.Telemetry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,40 +38,103 @@ public final class AdmissionController {
   private static final double MIN_RETRY_SECONDS = 0.5;
   private static final double MAX_RETRY_SECONDS = 60;
 
+  /** A query that was admitted before its planning is refused only if it has become much worse. */
+  private static final double PREADMITTED_LIMIT_FACTOR = 1.5;
+
+  static final Duration MAX_REPORT_AGE = Duration.ofSeconds(3);
+
+  /** A shorter stall is within the noise of a busy site. */
+  private static final double MIN_STALL_SECONDS = 1;
+
   private final Telemetry telemetry;
   private final LongSupplier nanoClock;
-  private final Function<String, SiteStalls> stallsByNode;
+  private final Supplier<SiteStalls> localStalls;
   private final Supplier<LimitsConfig> limits;
-  private final UserUsageTracker usageTracker;
-  private final LinkBacklogs remoteBacklogs;
+  private final QueryCounts counts = new QueryCounts();
+  private final QueryQueue queue;
+  private final Reservation.Services reservationServices;
+  private final ShapeDemands shapeDemands;
+  private final Cache<String, QueueReport> reportsByNode;
   private final Map<Object, DelayController> controllers = new ConcurrentHashMap<>();
   private final StaleCostModel staleModel;
   private final CoordinatorQueue coordinator;
+  private final GroupQuotas groupQuotas;
+  private volatile boolean hasLocalStall;
 
-  public AdmissionController(Telemetry telemetry, Supplier<LimitsConfig> limits) {
-    this(telemetry, limits, _ -> SiteStalls.NONE);
+  /** The wait at one resource, of which {@code queueSeconds} precede the query's start. */
+  private record Wait(Resource resource, double seconds, double queueSeconds) {}
+
+  /** The admission of a query that is being planned. It must be closed after the planning. */
+  public final class Preadmission implements AutoCloseable {
+    private final String user;
+    private final long shape;
+    private final @Nullable Ticket ticket;
+
+    private Preadmission(String user, long shape, @Nullable Ticket ticket) {
+      this.user = user;
+      this.shape = shape;
+      this.ticket = ticket;
+    }
+
+    /**
+     * Returns the query's reservation, or throws a refusal with SQLSTATE 53000.
+     *
+     * @param isStored whether the query also copies its result to another node
+     * @param isTypical whether other constants would need the same sources as {@code plan}
+     */
+    public Reservation admitPlan(Plan plan, boolean isStored, boolean isTypical) {
+      QueryDemand demand = Reservation.createDemand(plan, isStored, reservationServices);
+      if (isTypical) {
+        shapeDemands.recordDemand(shape, demand);
+      } else {
+        shapeDemands.removeShape(shape);
+      }
+      List<Wait> waits = listWaits(user, demand, _ -> false);
+      refuseIfOverloaded(findExcessiveWait(waits, ticket == null ? 1 : PREADMITTED_LIMIT_FACTOR));
+      var reservation = new Reservation(reservationServices, user, summarizeWaits(waits));
+      reservation.submitDemand(plan, isStored, demand, /* mayWait= */ true);
+      return reservation;
+    }
+
+    @Override
+    public void close() {
+      if (ticket != null) {
+        queue.removeQuery(ticket);
+      }
+    }
   }
 
   public AdmissionController(
-      Telemetry telemetry,
-      Supplier<LimitsConfig> limits,
-      Function<String, SiteStalls> stallsByNode) {
-    this(telemetry, limits, stallsByNode, System::nanoTime);
+      Telemetry telemetry, Supplier<LimitsConfig> limits, Supplier<SiteStalls> localStalls) {
+    this(telemetry, limits, localStalls, System::nanoTime);
   }
 
   AdmissionController(
       Telemetry telemetry,
       Supplier<LimitsConfig> limits,
-      Function<String, SiteStalls> stallsByNode,
+      Supplier<SiteStalls> localStalls,
       LongSupplier nanoClock) {
-    this.stallsByNode = stallsByNode;
+    this.localStalls = localStalls;
     this.nanoClock = nanoClock;
-    usageTracker = new UserUsageTracker(nanoClock);
-    remoteBacklogs = new LinkBacklogs(nanoClock);
     this.telemetry = telemetry;
     this.limits = limits;
+    queue = new QueryQueue(nanoClock, this::getMaxQueueSeconds);
+    reservationServices =
+        new Reservation.Services(telemetry, queue, counts, this::getMaxQueueSeconds);
+    shapeDemands = new ShapeDemands(nanoClock);
+    reportsByNode =
+        Caffeine.newBuilder()
+            .ticker(nanoClock::getAsLong)
+            .expireAfterWrite(MAX_REPORT_AGE)
+            .executor(Runnable::run)
+            .build();
+    groupQuotas = new GroupQuotas(limits, reportsByNode.asMap().values());
     staleModel = new StaleCostModel(telemetry);
-    coordinator = new CoordinatorQueue(usageTracker, nanoClock, telemetry::isCpuSaturated);
+    coordinator = new CoordinatorQueue(counts, nanoClock, telemetry::isCpuSaturated);
+  }
+
+  public GroupQuotas getGroupQuotas() {
+    return groupQuotas;
   }
 
   /** Returns the model by which plans are chosen and reviewed. */
@@ -69,77 +144,69 @@ public final class AdmissionController {
         : staleModel.getModel();
   }
 
-  /** Returns the query's reservation, or throws a refusal with SQLSTATE 53000. */
-  public Reservation admitQuery(String user, Plan plan) {
-    return admitQuery(user, plan, /* isStored= */ false);
-  }
-
-  /** If {@code isStored}, the query also copies its result to another node. */
-  public Reservation admitQuery(String user, Plan plan, boolean isStored) {
-    double maxQueueSeconds = getMaxQueueSeconds();
-    var predictor =
-        new WaitPredictor(
-            telemetry.getCostModel(),
-            telemetry,
-            stallsByNode,
-            usageTracker,
-            remoteBacklogs,
-            resource -> getController(resource).isOverloaded(),
-            user,
-            maxQueueSeconds);
-    double linkWaitSeconds = 0;
-    for (WaitPredictor.Wait wait : predictor.listWaits(plan, isStored)) {
-      DelayController controller = getController(wait.resource());
-      boolean wasOverloaded = controller.isOverloaded();
-      if (!controller.tryAdmit(wait.seconds(), maxQueueSeconds)) {
-        if (!wasOverloaded && wait.resource() instanceof Resource.SiteResource(Site site)) {
-          logOverload(wait, predictor.model().getLoad(site));
-        }
-        throw createRefusal(
-            "%s is overloaded: the predicted wait is %.0f ms, and max_queue_ms is %.0f%s"
-                .formatted(
-                    wait.resource().formatName(),
-                    wait.seconds() * 1000,
-                    maxQueueSeconds * 1000,
-                    wait.seconds() <= maxQueueSeconds
-                        ? ", or half of that while an overload lasts"
-                        : ""),
-            wait.seconds() / 2);
-      }
-      if (wait.resource() instanceof Resource.LinkResource) {
-        linkWaitSeconds = Math.max(linkWaitSeconds, wait.seconds());
+  /** Refuses a query before its planning if each recent plan of its shape would be refused. */
+  public Preadmission preadmitQuery(String user, long shape) {
+    Optional<Wait> excessiveWait = Optional.empty();
+    for (QueryDemand demand : shapeDemands.takeDemands(shape)) {
+      // A gateway may merge the statements of a burst, so these count only once it has refused.
+      excessiveWait =
+          findExcessiveWait(
+              listWaits(
+                  user,
+                  demand,
+                  resource -> !resource.isServer() || getController(resource).isOverloaded()),
+              1);
+      if (excessiveWait.isEmpty()) {
+        return new Preadmission(user, shape, queue.addPlanningQuery(user, demand));
       }
     }
-    return reserveQuery(user, plan, isStored, linkWaitSeconds);
+    refuseIfOverloaded(excessiveWait);
+    return new Preadmission(user, shape, null);
   }
 
-  /** Charges a query that is already acknowledged, and therefore never refuses it. */
+  /**
+   * Admits a query that reads the result of an equal query's {@code plan}, or throws a refusal with
+   * SQLSTATE 53000.
+   */
+  public Reservation admitReader(String user, Plan plan, boolean isStored) {
+    ClusterCostModel model = telemetry.getCostModel();
+    QueryDemand demand =
+        QueryDemand.create(
+            Demand.listDeliveryDemands(plan, isStored, model), model, getMaxQueueSeconds());
+    List<Wait> waits =
+        listWaits(user, demand, _ -> false).stream()
+            .map(wait -> new Wait(wait.resource(), wait.seconds() - wait.queueSeconds(), 0))
+            .toList();
+    refuseIfOverloaded(findExcessiveWait(waits, 1));
+    var reservation = new Reservation(reservationServices, user, summarizeWaits(waits));
+    reservation.submitDemand(null, isStored, demand, /* mayWait= */ false);
+    return reservation;
+  }
+
+  /** Charges a query that is already acknowledged, and therefore neither refuses nor queues it. */
   public Reservation reserveQuery(String user, Plan plan) {
-    return reserveQuery(user, plan, /* isStored= */ false, /* linkWaitSeconds= */ 0);
+    Reservation reservation = countQuery(user);
+    reservation.submitDemand(
+        plan,
+        /* newIsStored= */ false,
+        Reservation.createDemand(plan, /* isStored= */ false, reservationServices),
+        /* mayWait= */ false);
+    return reservation;
   }
 
   /** Returns the number of this node's executions that have unfinished stages. */
   public int countRunningQueries() {
-    return usageTracker.getRunningQueryCount();
+    return counts.getRunningQueryCount();
   }
 
-  /** Counts a query whose work another reservation has charged. */
+  /** Counts a query that has no work to charge. */
   public Reservation countQuery(String user) {
-    return new Reservation(
-        telemetry, usageTracker, user, /* isStored= */ false, /* linkWaitSeconds= */ 0);
+    return new Reservation(reservationServices, user, Reservation.Waits.NONE);
   }
 
-  private Reservation reserveQuery(
-      String user, Plan plan, boolean isStored, double linkWaitSeconds) {
-    var reservation = new Reservation(telemetry, usageTracker, user, isStored, linkWaitSeconds);
-    reservation.updatePlan(plan);
-    return reservation;
-  }
-
-  /** Returns whether several large queries compete for this node's saturated cores. */
-  public boolean isSaturatedByLargeQueries() {
-    return telemetry.isCpuSaturated()
-        && usageTracker.getMedianAgeSeconds(WaitPredictor.MIN_SAMPLE_COUNT) > 0;
+  /** Returns whether queries of this coordinator wait for the cores of a node. */
+  public boolean hasNodeQueue() {
+    return queue.hasNodeQueue();
   }
 
   /** Plans a statement that {@link #admitAnalysis} has admitted. A refusal now would come late. */
@@ -158,15 +225,113 @@ public final class AdmissionController {
     return coordinator.runPreparation(user, preparation);
   }
 
-  LinkBacklogs.Report createLinkReport() {
-    return usageTracker.createLinkReport();
+  /** Runs the timers of the queue, and returns this node's report. Call this periodically. */
+  QueueReport pollQueues() {
+    SiteStalls stalls = readLocalStalls();
+    hasLocalStall = stalls.getMaxSeconds() > 0;
+    return new QueueReport(
+        queue.pollQueues(
+            reportsByNode.asMap().values().stream()
+                .flatMap(report -> report.entries().stream())
+                .toList()),
+        stalls,
+        groupQuotas.getLocalCounts());
   }
 
-  void applyLinkReport(String node, LinkBacklogs.Report report) {
-    remoteBacklogs.applyReport(node, report);
+  void applyReport(String node, QueueReport report) {
+    reportsByNode.put(node, report);
   }
 
-  private static void logOverload(WaitPredictor.Wait wait, LoadState load) {
+  private SiteStalls readLocalStalls() {
+    SiteStalls stalls = localStalls.get();
+    return stalls.getMaxSeconds() < MIN_STALL_SECONDS ? SiteStalls.NONE : stalls;
+  }
+
+  /** The wait is the time in the queue, plus the delay from the work that has started. */
+  private List<Wait> listWaits(
+      String user, QueryDemand demand, Predicate<Resource> countsPlanning) {
+    ClusterCostModel model = telemetry.getCostModel();
+    var ownerWaits =
+        new OwnerWaits(
+            model,
+            telemetry,
+            node ->
+                hasLocalStall && node.equals(model.getCoordinatorNode())
+                    ? readLocalStalls()
+                    : requireNonNullElse(reportsByNode.getIfPresent(node), QueueReport.EMPTY)
+                        .stalls(),
+            queue,
+            user,
+            getMaxQueueSeconds());
+    Map<Resource, Double> ownerSeconds = new HashMap<>();
+    demand
+        .demands()
+        .forEach(each ->
+            ownerSeconds.merge(each.resource(), ownerWaits.predictSeconds(each), Math::max));
+    Map<Resource, QueryQueue.Delay> delays =
+        demand.charges().isEmpty() ? Map.of() : queue.predictDelays(user, demand, countsPlanning);
+    List<Wait> waits = new ArrayList<>();
+    ownerSeconds.forEach((resource, seconds) -> {
+      QueryQueue.Delay delay = delays.getOrDefault(resource, new QueryQueue.Delay(0, 0));
+      waits.add(
+          new Wait(
+              resource,
+              delay.queueSeconds() + Math.max(delay.sharingSeconds(), seconds),
+              delay.queueSeconds()));
+    });
+    return waits;
+  }
+
+  private static Reservation.Waits summarizeWaits(List<Wait> waits) {
+    double startSeconds = 0;
+    double linkSeconds = 0;
+    for (Wait wait : waits) {
+      if (!wait.resource().isServer()) {
+        startSeconds = Math.max(startSeconds, wait.queueSeconds());
+      }
+      if (wait.resource() instanceof Resource.LinkResource) {
+        linkSeconds = Math.max(linkSeconds, wait.seconds() - wait.queueSeconds());
+      }
+    }
+    return new Reservation.Waits(startSeconds, linkSeconds);
+  }
+
+  /** Returns the longest wait above {@code limitFactor} times its resource's limit. */
+  private Optional<Wait> findExcessiveWait(List<Wait> waits, double limitFactor) {
+    double maxQueueSeconds = getMaxQueueSeconds();
+    return waits.stream()
+        .filter(wait ->
+            wait.seconds()
+                > Math.min(
+                    maxQueueSeconds,
+                    limitFactor * getController(wait.resource()).getLimitSeconds(maxQueueSeconds)))
+        .max(Comparator.comparingDouble(Wait::seconds));
+  }
+
+  private void refuseIfOverloaded(Optional<Wait> excessiveWait) {
+    if (excessiveWait.isEmpty()) {
+      return;
+    }
+    Wait wait = excessiveWait.get();
+    double maxQueueSeconds = getMaxQueueSeconds();
+    DelayController controller = getController(wait.resource());
+    if (!controller.isOverloaded() && wait.resource() instanceof Resource.SiteResource(Site site)) {
+      logOverload(wait, telemetry.getCostModel().getLoad(site));
+    }
+    controller.recordRefusal(maxQueueSeconds);
+    throw createRefusal(
+        "%s is overloaded: the predicted wait is %.0f ms, and max_queue_ms is %.0f%s"
+            .formatted(
+                wait.resource().formatName(),
+                wait.seconds() * 1000,
+                maxQueueSeconds * 1000,
+                wait.seconds() <= maxQueueSeconds
+                    ? ", or half of that while an overload lasts"
+                    : ""),
+        wait.seconds() / 2);
+  }
+
+  private static void logOverload(Wait wait, LoadState load) {
     LOGGER.info(
         "{} is overloaded: predicted wait {} ms, slowdown {} with work factor {}, {} scans, {}",
         wait.resource().formatName(),
@@ -191,7 +356,7 @@ public final class AdmissionController {
   /**
    * The hint is spread over one to three times {@code drainSeconds}, so that retries do not herd.
    */
-  private static QueryException createRefusal(String message, double drainSeconds) {
+  static QueryException createRefusal(String message, double drainSeconds) {
     double retrySeconds =
         Math.clamp(drainSeconds, MIN_RETRY_SECONDS, MAX_RETRY_SECONDS)
             * ThreadLocalRandom.current().nextDouble(1, 3);

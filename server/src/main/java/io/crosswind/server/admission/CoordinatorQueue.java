@@ -50,7 +50,7 @@ final class CoordinatorQueue {
 
   private static final double RATE_GAIN = 1.0 / 32;
 
-  private final UserUsageTracker usageTracker;
+  private final QueryCounts queryCounts;
   private final BooleanSupplier isCpuSaturated;
   private final DelayController controller;
   private final Multiset<String> preparingUsers = ConcurrentHashMultiset.create();
@@ -65,8 +65,8 @@ final class CoordinatorQueue {
   private volatile double meanDelayRatio;
 
   CoordinatorQueue(
-      UserUsageTracker usageTracker, LongSupplier nanoClock, BooleanSupplier isCpuSaturated) {
-    this.usageTracker = usageTracker;
+      QueryCounts queryCounts, LongSupplier nanoClock, BooleanSupplier isCpuSaturated) {
+    this.queryCounts = queryCounts;
     this.nanoClock = nanoClock;
     this.isCpuSaturated = isCpuSaturated;
     controller = new DelayController(nanoClock);
@@ -87,11 +87,11 @@ final class CoordinatorQueue {
   }
 
   int countQueries() {
-    return usageTracker.getQueryCount() + preparingCount.get();
+    return queryCounts.getQueryCount() + preparingCount.get();
   }
 
   int countQueries(String user) {
-    return usageTracker.getQueryCount(user) + preparingUsers.count(user);
+    return queryCounts.getQueryCount(user) + preparingUsers.count(user);
   }
 
   /**
@@ -103,9 +103,9 @@ final class CoordinatorQueue {
     if (countQueries() >= MAX_QUERY_COUNT || countQueries(user) >= MAX_USER_QUERY_COUNT) {
       return false;
     }
-    int userCount = Math.max(usageTracker.getUserCount(), preparingUsers.elementSet().size()) + 1;
+    int userCount = Math.max(queryCounts.getUserCount(), preparingUsers.elementSet().size()) + 1;
     boolean isBusy = meanDelayRatio > MIN_BUSY_DELAY_RATIO || isCpuSaturated.getAsBoolean();
-    int queuedCount = preparingCount.get() + (isBusy ? usageTracker.getRunningQueryCount() : 0);
+    int queuedCount = preparingCount.get() + (isBusy ? queryCounts.getRunningQueryCount() : 0);
     int precedingCount = Math.min(queuedCount, (countQueries(user) + 1) * userCount);
     if (precedingCount < MIN_QUERY_COUNT
         || controller.tryAdmit(precedingCount * getQuerySeconds(), maxQueueSeconds)) {
@@ -144,7 +144,7 @@ final class CoordinatorQueue {
       controller.recordDelay(
           Math.min(MAX_SAMPLE_SECONDS, elapsedNanos / 1e9),
           delayRatio,
-          Math.max(MIN_QUERY_COUNT, preparingCount.get() + usageTracker.getRunningQueryCount())
+          Math.max(MIN_QUERY_COUNT, preparingCount.get() + queryCounts.getRunningQueryCount())
               * getQuerySeconds());
     }
     meanDelayRatio = 0;

@@ -34,17 +34,24 @@ final class DelayController {
 
   /** Returns whether a query that would wait {@code waitSeconds} is admitted. */
   synchronized boolean tryAdmit(double waitSeconds, double maxQueueSeconds) {
-    boolean isOverloaded = isOverloaded();
-    if (!isOverloaded) {
-      limitSeconds = Double.POSITIVE_INFINITY;
-    }
-    if (waitSeconds
-        <= Math.min(limitSeconds, (isOverloaded ? OVERLOAD_WAIT_FRACTION : 1) * maxQueueSeconds)) {
+    if (waitSeconds <= getLimitSeconds(maxQueueSeconds)) {
       return true;
     }
+    recordRefusal(maxQueueSeconds);
+    return false;
+  }
+
+  synchronized double getLimitSeconds(double maxQueueSeconds) {
+    if (!isOverloaded()) {
+      limitSeconds = Double.POSITIVE_INFINITY;
+      return maxQueueSeconds;
+    }
+    return Math.min(limitSeconds, OVERLOAD_WAIT_FRACTION * maxQueueSeconds);
+  }
+
+  synchronized void recordRefusal(double maxQueueSeconds) {
     overloadEndNanos =
         nanoClock.getAsLong() + (long) (OVERLOAD_DURATION_FRACTION * maxQueueSeconds * 1e9);
-    return false;
   }
 
   synchronized boolean isOverloaded() {

@@ -8,9 +8,11 @@ import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.ResultFormat;
 import io.crosswind.planner.cost.Route;
 import io.crosswind.planner.plan.Input;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.plan.WorkEstimate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,12 +25,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * The work that a plan needs from one resource, until the stage {@code stageId} has ended.
  *
- * @param amount idle seconds at a site or of transfers, or bytes on the wire of a link
+ * @param amount idle seconds at a site, or bytes on the wire of a link
  * @param link the state of the path if {@code resource} is a link
+ * @param work the work of the stage if it runs at {@code resource}
+ * @param isPostgres whether that stage runs in a node's private PostgreSQL
  */
-record Demand(long stageId, Resource resource, double amount, @Nullable LinkState link) {
+record Demand(
+    long stageId,
+    Resource resource,
+    double amount,
+    @Nullable LinkState link,
+    WorkEstimate.@Nullable Work work,
+    boolean isPostgres) {
   /** The stage ID of the result's transfer, which ends with the query. */
   static final long RESULT_ID = 0;
+
+  /** The stage ID of a stored result's second copy, which is a query's last demand. */
+  static final long COPY_ID = -1;
 
   /** Smaller transfers overtake the queue of a link. */
   private static final double MIN_QUEUED_BYTE_COUNT = 30_000;
@@ -36,8 +49,8 @@ record Demand(long stageId, Resource resource, double amount, @Nullable LinkStat
   /** At each end of a transfer. No stage's work includes it. See journal/bugs/bug-K18.md. */
   private static final double TRANSFER_CPU_SECONDS_PER_BYTE = 15e-9;
 
-  Demand(long stageId, Resource resource, double amount) {
-    this(stageId, resource, amount, null);
+  private Demand(long stageId, Resource resource, double amount, @Nullable LinkState link) {
+    this(stageId, resource, amount, link, null, false);
   }
 
   /** Returns the time for which this demand alone would occupy its resource. */
@@ -54,7 +67,10 @@ record Demand(long stageId, Resource resource, double amount, @Nullable LinkStat
           new Demand(
               stage.id(),
               new Resource.SiteResource(stage.site().withGeneration(0)),
-              model.getLoad(stage.site()).computeSlotSeconds(stage.work().expected())));
+              model.getLoad(stage.site()).computeSlotSeconds(stage.work().expected()),
+              null,
+              stage.work().expected(),
+              stage.operation() instanceof Operation.LocalSql));
       for (Input input : stage.inputs()) {
         addTransfers(demands, stages, input, stage.id(), stage.site().node(), model);
       }
@@ -65,18 +81,27 @@ record Demand(long stageId, Resource resource, double amount, @Nullable LinkStat
     return demands;
   }
 
-  /**
-   * Returns the transfer of a stored result's second copy, to the nearest node of another region.
-   */
-  static Optional<Demand> findCopyDemand(Plan plan, ClusterCostModel model) {
+  /** Returns what each reader of the result needs, whether or not it shares the execution. */
+  static List<Demand> listDeliveryDemands(Plan plan, boolean isStored, ClusterCostModel model) {
     double byteCount =
         plan.stages().stream()
             .filter(stage -> plan.result().producerIds().contains(stage.id()))
             .mapToDouble(stage -> estimateByteCount(stage, plan.result()))
             .sum();
-    if (byteCount < MIN_QUEUED_BYTE_COUNT) {
-      return Optional.empty();
+    List<Demand> demands = new ArrayList<>();
+    if (byteCount >= MIN_QUEUED_BYTE_COUNT) {
+      demands.add(createTransferCpu(RESULT_ID, model.getCoordinatorNode(), byteCount));
+      if (isStored) {
+        findCopyDemand(byteCount, model).ifPresent(demands::add);
+      }
     }
+    return demands;
+  }
+
+  /**
+   * Returns the transfer of a stored result's second copy, to the nearest node of another region.
+   */
+  private static Optional<Demand> findCopyDemand(double byteCount, ClusterCostModel model) {
     ClusterState state = model.getState();
     String coordinator = model.getCoordinatorNode();
     Function<String, String> regionOf = node -> requireNonNull(state.nodes().get(node)).region();
@@ -86,7 +111,7 @@ record Demand(long stageId, Resource resource, double amount, @Nullable LinkStat
             Comparator.<String, Boolean>comparing(
                     node -> regionOf.apply(node).equals(regionOf.apply(coordinator)))
                 .thenComparingDouble(node -> state.getLink(coordinator, node).roundTripSeconds()))
-        .map(node -> createNodeTransfer(RESULT_ID, coordinator, node, byteCount, model));
+        .map(node -> createNodeTransfer(COPY_ID, coordinator, node, byteCount, model));
   }
 
   private static void addTransfers(
@@ -160,21 +185,24 @@ record Demand(long stageId, Resource resource, double amount, @Nullable LinkStat
 
   private static void addTransferCpu(
       List<Demand> demands, Map<Long, Stage> stages, Stage consumer) {
-    Map<String, Double> secondsByNode = new HashMap<>();
     for (Input input : consumer.inputs()) {
       for (long producerId : input.producerIds()) {
         Stage producer = requireNonNull(stages.get(producerId));
         double byteCount = estimateByteCount(producer, input);
         if (byteCount >= MIN_QUEUED_BYTE_COUNT) {
-          for (Stage end : List.of(producer, consumer)) {
-            secondsByNode.merge(
-                end.site().node(), byteCount * TRANSFER_CPU_SECONDS_PER_BYTE, Double::sum);
-          }
+          demands.add(createTransferCpu(consumer.id(), producer.site().node(), byteCount));
+          demands.add(createTransferCpu(consumer.id(), consumer.site().node(), byteCount));
         }
       }
     }
-    secondsByNode.forEach((node, seconds) ->
-        demands.add(new Demand(consumer.id(), new Resource.TransferResource(node), seconds)));
+  }
+
+  private static Demand createTransferCpu(long stageId, String node, double byteCount) {
+    return new Demand(
+        stageId,
+        new Resource.SiteResource(new Site.Node(node, 0)),
+        byteCount * TRANSFER_CPU_SECONDS_PER_BYTE,
+        null);
   }
 
   private static double estimateByteCount(Stage producer, Input input) {

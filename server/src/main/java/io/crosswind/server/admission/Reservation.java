@@ -1,5 +1,7 @@
 package io.crosswind.server.admission;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Stage;
@@ -10,109 +12,183 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The work that one admitted query has charged. Every method is a no-op after {@link #close}. */
 public final class Reservation implements AutoCloseable {
-  private final Telemetry telemetry;
-  private final UserUsageTracker usageTracker;
-  private final String user;
-  private final boolean isStored;
-  private final double linkWaitSeconds;
+  /** What the reservations of one node share. */
+  record Services(
+      Telemetry telemetry, QueryQueue queue, QueryCounts counts, DoubleSupplier maxQueueSeconds) {}
 
-  private final Map<Long, List<Demand>> demandsByStage = new HashMap<>();
+  /** The waits that admission has predicted: until the start, and then at the slowest link. */
+  record Waits(double startSeconds, double linkSeconds) {
+    static final Waits NONE = new Waits(0, 0);
+  }
+
+  private final Services services;
+  private final String user;
+  private final Waits waits;
+  private final CompletableFuture<Boolean> start = new CompletableFuture<>();
   private final Map<Long, Telemetry.StageReservation> stageReservations = new HashMap<>();
   private final Set<Long> releasedStageIds = new HashSet<>();
+
+  /** Null while the query has no charge. */
+  private @Nullable Ticket ticket;
+
+  private @Nullable Plan plan;
+
+  /** The unfinished demands at the resources that have a charge. */
+  private List<Demand> demands = List.of();
+
+  private boolean isStored;
   private boolean isClosed;
   private boolean isRunning;
-  private boolean isTimed;
 
-  Reservation(
-      Telemetry telemetry,
-      UserUsageTracker usageTracker,
-      String user,
-      boolean isStored,
-      double linkWaitSeconds) {
-    this.linkWaitSeconds = linkWaitSeconds;
-    this.isStored = isStored;
-
-    this.telemetry = telemetry;
-    this.usageTracker = usageTracker;
+  Reservation(Services services, String user, Waits waits) {
+    this.services = services;
     this.user = user;
-
-    usageTracker.addQueries(user, 1);
+    this.waits = waits;
+    services.counts().addQuery(user);
   }
 
-  /** Returns the longest wait at a link that admission has predicted. */
+  static QueryDemand createDemand(Plan plan, boolean isStored, Services services) {
+    ClusterCostModel model = services.telemetry().getCostModel();
+    List<Demand> demands = Demand.listDemands(plan, model);
+    demands.addAll(Demand.listDeliveryDemands(plan, isStored, model));
+    return QueryDemand.create(demands, model, services.maxQueueSeconds().getAsDouble());
+  }
+
+  /**
+   * Queues {@code demand}, or charges it at once unless {@code mayWait}. {@code firstPlan} is null
+   * if the query runs no stage of its own.
+   */
+  void submitDemand(
+      @Nullable Plan firstPlan, boolean newIsStored, QueryDemand demand, boolean mayWait) {
+    Ticket added = null;
+    if (!demand.charges().isEmpty()) {
+      added =
+          mayWait
+              ? services.queue().addWaitingQuery(user, demand, waits.startSeconds())
+              : services.queue().addStartedQuery(user, demand, /* isReader= */ firstPlan == null);
+    }
+    synchronized (this) {
+      ticket = added;
+      plan = firstPlan;
+      isStored = newIsStored;
+      demands = listChargedDemands(demand);
+    }
+    if (added == null || added.start.isDone()) {
+      startQuery();
+    } else {
+      // The thread that frees the capacity holds the monitors of its own query.
+      var _ = added.start.thenRunAsync(this::startQuery, Thread::startVirtualThread);
+    }
+  }
+
+  /** Completes when the query may dispatch its stages. */
+  public CompletableFuture<Boolean> getStart() {
+    return start;
+  }
+
+  /** Returns the time from the admission until {@link #getStart} that was predicted. */
+  public double getStartWaitSeconds() {
+    return waits.startSeconds();
+  }
+
+  /** Returns the longest wait at a link after the start that admission has predicted. */
   public double getLinkWaitSeconds() {
-    return linkWaitSeconds;
+    return waits.linkSeconds();
   }
 
-  /** Charges the stages that {@code plan} adds, and releases those that it drops. */
-  public synchronized void updatePlan(Plan plan) {
-    if (isClosed) {
+  /** Charges the stages that {@code newPlan} adds, and releases those that it drops. */
+  @SuppressWarnings("ReferenceEquality") // Comparing the stages would cost more than charging them.
+  public synchronized void updatePlan(Plan newPlan) {
+    if (isClosed || newPlan == plan) {
       return;
     }
-    isTimed = WaitPredictor.isWaitSample(plan);
-    ClusterCostModel model = telemetry.getCostModel();
-    Map<Long, List<Demand>> planned =
-        Stream.concat(
-                Demand.listDemands(plan, model).stream(),
-                isStored ? Demand.findCopyDemand(plan, model).stream() : Stream.empty())
-            .filter(demand -> !releasedStageIds.contains(demand.stageId()))
-            .collect(Collectors.groupingBy(Demand::stageId));
-    for (long stageId : List.copyOf(demandsByStage.keySet())) {
-      if (stageId == Demand.RESULT_ID || !planned.containsKey(stageId)) {
-        removeCharge(stageId);
-      }
-    }
-    for (Stage stage : plan.stages()) {
-      if (planned.containsKey(stage.id())) {
-        stageReservations.computeIfAbsent(stage.id(), _ -> telemetry.reserveStage(stage));
-      }
-    }
-    planned.forEach((stageId, demands) -> {
-      if (demandsByStage.putIfAbsent(stageId, demands) == null) {
-        demands.forEach(demand -> usageTracker.addDemand(user, demand));
-      }
-    });
-    updateRunningState();
+    plan = newPlan;
+    reserveStages(newPlan);
+    demands = createDemand(newPlan, isStored, services).demands();
+    updateCharges(/* isProgress= */ false);
   }
 
   /** Releases a stage that has ended. */
   public synchronized void releaseStage(long stageId) {
-    releasedStageIds.add(stageId);
-    removeCharge(stageId);
+    if (isClosed || !releasedStageIds.add(stageId)) {
+      return;
+    }
+    Optional.ofNullable(stageReservations.remove(stageId))
+        .ifPresent(Telemetry.StageReservation::release);
+    updateRunningState();
+    if (demands.stream().anyMatch(demand -> demand.stageId() == stageId)) {
+      updateCharges(/* isProgress= */ true);
+    }
   }
 
   @Override
   public synchronized void close() {
     if (!isClosed) {
       isClosed = true;
-      List.copyOf(demandsByStage.keySet()).forEach(this::removeCharge);
-      usageTracker.addQueries(user, -1);
+      stageReservations.values().forEach(Telemetry.StageReservation::release);
+      stageReservations.clear();
+      updateRunningState();
+      if (ticket != null) {
+        services.queue().removeQuery(ticket);
+      }
+      services.counts().removeQuery(user);
     }
   }
 
-  private void removeCharge(long stageId) {
-    Optional.ofNullable(stageReservations.remove(stageId))
-        .ifPresent(Telemetry.StageReservation::release);
-    demandsByStage
-        .getOrDefault(stageId, List.of())
-        .forEach(demand -> usageTracker.removeDemand(user, demand));
-    demandsByStage.remove(stageId);
+  private void startQuery() {
+    synchronized (this) {
+      if (!isClosed && plan != null) {
+        reserveStages(plan);
+      }
+    }
+    start.complete(true);
+  }
+
+  private void reserveStages(Plan newPlan) {
+    Set<Long> droppedIds = new HashSet<>(stageReservations.keySet());
+    for (Stage stage : newPlan.stages()) {
+      droppedIds.remove(stage.id());
+      if (!releasedStageIds.contains(stage.id())) {
+        stageReservations.computeIfAbsent(
+            stage.id(), _ -> services.telemetry().reserveStage(stage));
+      }
+    }
+    droppedIds.forEach(id -> requireNonNull(stageReservations.remove(id)).release());
     updateRunningState();
+  }
+
+  private void updateCharges(boolean isProgress) {
+    QueryDemand remaining =
+        QueryDemand.create(
+            demands.stream()
+                .filter(demand -> !releasedStageIds.contains(demand.stageId()))
+                .toList(),
+            services.telemetry().getCostModel(),
+            services.maxQueueSeconds().getAsDouble());
+    demands = listChargedDemands(remaining);
+    if (ticket != null) {
+      services.queue().updateDemand(ticket, remaining, isProgress);
+    } else if (!demands.isEmpty()) {
+      ticket = services.queue().addStartedQuery(user, remaining, /* isReader= */ false);
+    }
+  }
+
+  private static List<Demand> listChargedDemands(QueryDemand demand) {
+    return demand.demands().stream()
+        .filter(each -> demand.charges().containsKey(each.resource()))
+        .toList();
   }
 
   private void updateRunningState() {
     if (isRunning == stageReservations.isEmpty()) {
       isRunning = !isRunning;
-      if (isRunning) {
-        usageTracker.addRunningQuery(this, isTimed);
-      } else {
-        usageTracker.removeRunningQuery(this);
-      }
+      services.counts().addRunningQueries(isRunning ? 1 : -1);
     }
   }
 }

@@ -7,19 +7,16 @@ sealed interface Resource {
   /** Returns the text that names the resource in a refusal. */
   String formatName();
 
+  /** A server's gateway queues its statements, so a query need not wait for it before its start. */
+  default boolean isServer() {
+    return this instanceof SiteResource(Site.Server _);
+  }
+
   /** {@code site} is at generation 0. */
   record SiteResource(Site site) implements Resource {
     @Override
     public String formatName() {
       return "%s \"%s\"".formatted(site instanceof Site.Server ? "server" : "node", site.getName());
-    }
-  }
-
-  /** The CPU time in which a node reads, encodes, decodes and spools the rows of transfers. */
-  record TransferResource(String node) implements Resource {
-    @Override
-    public String formatName() {
-      return "node \"%s\"".formatted(node);
     }
   }
 

@@ -287,7 +287,8 @@ public final class ConfigLoader {
             "drain_timeout_ms",
             "history_retention_days",
             "history_max_mb",
-            "staleness_defaults");
+            "staleness_defaults",
+            "groups");
     return new LimitsConfig(
         parseDuration(limits, "max_queue_ms", 0, 10_000),
         parseDuration(limits, "query_timeout_ms", 1, 3_600_000),
@@ -308,7 +309,8 @@ public final class ConfigLoader {
             limits
                 .findValue("history_max_mb")
                 .map(value -> value.asLong(1, Integer.MAX_VALUE))
-                .orElse(HistoryLimits.DEFAULT.maxMb())));
+                .orElse(HistoryLimits.DEFAULT.maxMb())),
+        GroupLimits.parseLimits(limits.listItems("groups")));
   }
 
   private static long parseDuration(

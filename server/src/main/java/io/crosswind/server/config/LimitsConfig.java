@@ -18,12 +18,11 @@ public record LimitsConfig(
     long maxEstimateMs,
     long drainTimeoutMs,
     StalenessDefaults stalenessDefaults,
-    HistoryLimits history) {
+    HistoryLimits history,
+    GroupLimits groups) {
   static final long DEFAULT_DRAIN_TIMEOUT_MS = 20_000;
 
-  /**
-   * Creates limits with the default {@code drainTimeoutMs}, and without {@code stalenessDefaults}.
-   */
+  /** Creates limits with the default {@code drainTimeoutMs}, and nothing for users or groups. */
   public LimitsConfig(
       long maxQueueMs,
       long queryTimeoutMs,
@@ -40,6 +39,7 @@ public record LimitsConfig(
         maxEstimateMs,
         DEFAULT_DRAIN_TIMEOUT_MS,
         StalenessDefaults.NONE,
-        HistoryLimits.DEFAULT);
+        HistoryLimits.DEFAULT,
+        GroupLimits.NONE);
   }
 }

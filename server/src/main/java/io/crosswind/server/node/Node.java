@@ -5,7 +5,7 @@ import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.server.activity.SessionRegistry;
 import io.crosswind.server.admission.AdmissionController;
-import io.crosswind.server.admission.StallMonitor;
+import io.crosswind.server.admission.QueueReporter;
 import io.crosswind.server.balancing.ReplicaBalancer;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.catalog.CatalogService;
@@ -153,10 +153,9 @@ public final class Node implements AutoCloseable {
                 new CheckpointService(exchange, membership, gateway, spoolFactory, telemetry)),
             () -> config);
     closer.register(worker::close);
-    var stallMonitor = new StallMonitor(exchange, membership, worker::getStalls);
-    closer.register(stallMonitor::close);
-    var admission =
-        new AdmissionController(telemetry, () -> config.limits(), stallMonitor::getStalls);
+    var admission = new AdmissionController(telemetry, () -> config.limits(), worker::getStalls);
+    var queueReporter = new QueueReporter(exchange, membership, admission);
+    closer.register(queueReporter::close);
     var timeZones =
         new TimeZoneComparison(
             () -> config,

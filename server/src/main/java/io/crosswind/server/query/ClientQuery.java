@@ -114,6 +114,21 @@ public record ClientQuery(
         clock);
   }
 
+  public ClientQuery withTimeoutMillis(long newTimeoutMillis) {
+    return new ClientQuery(
+        user,
+        sql,
+        parameterTypeOids,
+        parameterValues,
+        settings,
+        options,
+        newTimeoutMillis,
+        skippedSources,
+        receivedNanos,
+        context,
+        clock);
+  }
+
   public ClientQuery withContext(QueryContext newContext) {
     return new ClientQuery(
         user,

@@ -45,6 +45,11 @@ public record QueryRequest(
     return origin.receivedNanos();
   }
 
+  public QueryRequest withTimeoutMillis(long newTimeoutMillis) {
+    return new QueryRequest(
+        origin.withTimeoutMillis(newTimeoutMillis), query, parameterValues, submitter);
+  }
+
   public QueryRequest withOptions(PlannerOptions newOptions) {
     return new QueryRequest(origin.withOptions(newOptions), query, parameterValues, submitter);
   }

@@ -1,5 +1,6 @@
 package io.crosswind.server.query;
 
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -7,8 +8,10 @@ import java.util.function.Consumer;
  *
  * @param auditor gets the query's ID before the query is saved or started, and throws to refuse it
  * @param maxStalenessMillis how old a cached result may be; 0 to use none
+ * @param groups the groups whose concurrency limits the query counts against
  */
-public record Submitter(QueryAccess access, Consumer<String> auditor, long maxStalenessMillis) {
+public record Submitter(
+    QueryAccess access, Consumer<String> auditor, long maxStalenessMillis, List<String> groups) {
   /** For a request that is built again for a query that is already saved. */
-  public static final Submitter NONE = new Submitter(QueryAccess.UNKNOWN, _ -> {}, 0);
+  public static final Submitter NONE = new Submitter(QueryAccess.UNKNOWN, _ -> {}, 0, List.of());
 }

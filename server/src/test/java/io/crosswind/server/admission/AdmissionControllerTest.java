@@ -1,6 +1,7 @@
 package io.crosswind.server.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosswind.planner.cost.DiskState;
@@ -25,12 +26,12 @@ import io.crosswind.server.postgres.TestPostgres;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,12 +47,12 @@ class AdmissionControllerTest {
 
   private final FixedTelemetry telemetry = new FixedTelemetry();
   private final AtomicLong nowNanos = new AtomicLong();
-  private final Map<String, SiteStalls> stallsByNode = new HashMap<>();
+  private final AtomicReference<SiteStalls> localStalls = new AtomicReference<>(SiteStalls.NONE);
   private final AdmissionController admission =
       new AdmissionController(
           telemetry,
           () -> new LimitsConfig(10_000, 1, 1, 1, 1, 0),
-          node -> stallsByNode.getOrDefault(node, SiteStalls.NONE),
+          localStalls::get,
           nowNanos::get);
 
   private final List<Reservation> reservations = new ArrayList<>();
@@ -78,7 +79,7 @@ class AdmissionControllerTest {
 
   @Test
   void refusesALookupWhileOverdueStatementsHoldEveryConnection() {
-    stallsByNode.put("eu", new SiteStalls(0, 0, Map.of("orders", 3.0)));
+    reportStalls(new SiteStalls(0, 0, Map.of("orders", 3.0)));
 
     assertThat(findRefusal("ann", createPlan(ORDERS, 0.001, 100)).message())
         .contains("server \"orders\"");
@@ -87,7 +88,6 @@ class AdmissionControllerTest {
 
   @Test
   void refusesLargeQueriesWhoseTransfersExceedTheNodesCpu() {
-    telemetry.isCpuSaturated = true;
     Plan scan = createPlan(CRM, 0.001, 50e6);
     Stage consumer =
         Stage.create(
@@ -107,7 +107,7 @@ class AdmissionControllerTest {
                 List.of()));
 
     assertThat(admitUntilRefusal("ann", plan).message()).contains("node \"us\"");
-    assertThat(reservations).hasSizeBetween(10, 25);
+    assertThat(reservations).hasSizeBetween(5, 10);
     assertThat(findRefusal("ann", createPlan(CRM, 0.001, 100))).isNull();
   }
 
@@ -115,26 +115,79 @@ class AdmissionControllerTest {
   void refusesStoredQueriesWhoseCopiesSaturateALink() {
     Plan localExport = createPlan(CRM, 0.001, 4e6);
     for (int index = 0; index < 3; index++) {
-      reservations.add(admission.admitQuery("ann", localExport, /* isStored= */ true));
+      reservations.add(admitStoredQuery(localExport));
     }
 
-    assertThatThrownBy(() -> admission.admitQuery("ann", localExport, /* isStored= */ true))
+    assertThatThrownBy(() -> admitStoredQuery(localExport))
         .hasMessageContaining("link from \"us\" to \"eu\"");
     assertThat(findRefusal("ann", localExport)).isNull();
   }
 
   @Test
-  void refusesLargeQueriesWhileEarlierOnesAreOverdueOnBusyCores() {
-    Plan plan = createPlan(CRM, 0.01, 5e6);
-    for (int index = 0; index < 4; index++) {
-      assertThat(findRefusal("ann", plan)).isNull();
+  void refusesReadersOfASharedResultWhoseCopiesSaturateALink() {
+    Plan localExport = createPlan(CRM, 0.001, 1e6);
+    for (int index = 0; index < 11; index++) {
+      reservations.add(admission.admitReader("ann", localExport, /* isStored= */ true));
     }
-    nowNanos.addAndGet(Duration.ofSeconds(6).toNanos());
-    assertThat(findRefusal("ann", plan)).isNull();
 
-    telemetry.isCpuSaturated = true;
+    assertThatThrownBy(() -> admission.admitReader("ann", localExport, /* isStored= */ true))
+        .hasMessageContaining("link from \"us\" to \"eu\"");
+    assertThat(admission.admitReader("ann", localExport, /* isStored= */ false).getStart())
+        .isDone();
+  }
 
-    assertThat(findRefusal("ann", plan).message()).contains("node \"us\"");
+  @Test
+  void refusesBeforePlanningOnceTheRecentPlansOfTheShapeWouldBeRefused() {
+    Plan plan = createPlan(ORDERS, 0.25, 100);
+    assertThatThrownBy(() -> admitTypicalPlans(plan, 100)).isInstanceOf(QueryException.class);
+
+    assertThatThrownBy(() -> admission.preadmitQuery("ann", 1))
+        .hasMessageContaining("server \"orders\"");
+    assertThatNoException().isThrownBy(() -> admission.preadmitQuery("ann", 2));
+  }
+
+  @Test
+  void countsQueriesThatAreBeingPlanned() {
+    admitTypicalPlans(createPlan(ORDERS, 0.001, 1e6), 4);
+    reservations.forEach(Reservation::close);
+    List<AdmissionController.Preadmission> planning = new ArrayList<>();
+    for (int index = 0; index < 11; index++) {
+      planning.add(admission.preadmitQuery("ann", 1));
+    }
+
+    assertThatThrownBy(() -> admission.preadmitQuery("ann", 1)).hasMessageContaining("link");
+    admission.preadmitQuery("bob", 1).close();
+    planning.forEach(AdmissionController.Preadmission::close);
+    assertThatNoException().isThrownBy(() -> admission.preadmitQuery("ann", 1));
+  }
+
+  @Test
+  void plansOneQueryOfARefusedShapeOnceItsPlansAreOld() {
+    Plan plan = createPlan(ORDERS, 0.25, 100);
+    assertThatThrownBy(() -> admitTypicalPlans(plan, 100)).isInstanceOf(QueryException.class);
+    nowNanos.addAndGet(Duration.ofSeconds(4).toNanos());
+
+    var preadmission = admission.preadmitQuery("ann", 1);
+    assertThatThrownBy(() -> admission.preadmitQuery("ann", 1)).isInstanceOf(QueryException.class);
+    var _ = preadmission.admitPlan(createPlan(CRM, 0.25, 100), false, /* isTypical= */ true);
+    assertThatNoException().isThrownBy(() -> admission.preadmitQuery("ann", 1));
+  }
+
+  @Test
+  void plansEachQueryWhoseConstantsChooseItsSources() {
+    var _ = admitUntilRefusal("ann", createPlan(ORDERS, 0.25, 100));
+
+    assertThatNoException().isThrownBy(() -> admission.preadmitQuery("ann", 1));
+  }
+
+  @Test
+  void forgetsALocalStallAsSoonAsItEnds() {
+    localStalls.set(new SiteStalls(0, 0, Map.of("crm", 5.0)));
+    var _ = admission.pollQueues();
+    assertThat(findRefusal("ann", createPlan(CRM, 0.001, 100))).isNotNull();
+
+    localStalls.set(SiteStalls.NONE);
+
     assertThat(findRefusal("ann", createPlan(CRM, 0.001, 100))).isNull();
   }
 
@@ -149,13 +202,16 @@ class AdmissionControllerTest {
   void countsOtherCoordinatorsTransfersUntilTheirReportExpires() {
     Plan plan = createPlan(ORDERS, 0.001, 1e6);
     var _ = admitUntilRefusal("ann", plan);
-    admission.applyLinkReport("eu", admission.createLinkReport());
+    admission.applyReport("eu", admission.pollQueues());
     reservations.forEach(Reservation::close);
+    reservations.clear();
+    nowNanos.addAndGet(AdmissionController.MAX_REPORT_AGE.toNanos() - 1);
+    assertThat(admission.pollQueues().entries()).isEmpty();
 
-    assertThat(admission.createLinkReport().entries()).isEmpty();
-    assertThat(findRefusal("bob", plan).message()).contains("link from \"eu\" to \"us\"");
-    assertThat(findRefusal("bob", createPlan(ORDERS, 0.001, 100))).isNull();
-    nowNanos.addAndGet(2 * LinkBacklogs.MAX_REPORT_AGE.toNanos());
+    var _ = admitUntilRefusal("bob", plan);
+    assertThat(reservations).hasSizeBetween(2, 3);
+    nowNanos.addAndGet(2);
+    var _ = admission.pollQueues();
     assertThat(findRefusal("bob", plan)).isNull();
   }
 
@@ -163,36 +219,20 @@ class AdmissionControllerTest {
   void reservationReportsTheWaitBehindEarlierTransfers() {
     var _ = admitUntilRefusal("ann", createPlan(ORDERS, 0.001, 1e6));
 
-    assertThat(reservations).extracting(Reservation::getLinkWaitSeconds).startsWith(0.0, 1.0, 2.0);
+    assertThat(reservations.getFirst().getLinkWaitSeconds()).isZero();
+    assertThat(reservations.get(1).getLinkWaitSeconds()).isEqualTo(1);
+    assertThat(reservations.getLast().getStartWaitSeconds()).isBetween(6.0, 8.0);
+    assertThat(reservations.getLast().getStart()).isNotDone();
+    assertThat(telemetry.reservedStages).hasSize(3);
   }
 
   @Test
   void refusesOnlyLongStatementsWhileOnlyReservedConnectionsAreFree() {
-    stallsByNode.put("eu", new SiteStalls(0, 0, Map.of(), 0, Map.of("orders", 3.0)));
+    reportStalls(new SiteStalls(0, 0, Map.of(), 0, Map.of("orders", 3.0)));
 
     assertThat(findRefusal("ann", createPlan(ORDERS, 0.2, 100)).message())
         .contains("server \"orders\"");
     assertThat(findRefusal("ann", createPlan(ORDERS, 0.001, 100))).isNull();
-  }
-
-  @Test
-  void refusesCheapTransfersWhileEarlierOnesStarveInAnOverload() {
-    Plan expensivePlan = createPlan(ORDERS, 0.001, 1e6);
-    Plan cheapPlan = createPlan(ORDERS, 0.001, 5e4);
-    telemetry.cluster.addServer(ORDERS, "sa", IDLE, LinkState.of(0.1, 1e6));
-    var _ = admitUntilRefusal("ann", expensivePlan);
-    assertThat(findRefusal("bob", cheapPlan)).isNull();
-    telemetry.cluster.addSymmetricLink("us", "eu", LinkState.of(0.1, 1e9));
-
-    for (int second = 0; second < 6; second++) {
-      nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
-      assertThat(findRefusal("ann", expensivePlan)).isNotNull();
-    }
-
-    assertThat(findRefusal("bob", cheapPlan).message()).contains("link from \"sa\" to \"eu\"");
-    assertThat(findRefusal("bob", createPlan(ORDERS, 0.001, 100))).isNull();
-    reservations.forEach(Reservation::close);
-    assertThat(findRefusal("bob", cheapPlan)).isNull();
   }
 
   @Test
@@ -337,6 +377,22 @@ class AdmissionControllerTest {
     assertThat(telemetry.reservedStages).isEmpty();
   }
 
+  private void reportStalls(SiteStalls stalls) {
+    admission.applyReport("eu", new QueueReport(List.of(), stalls, Map.of()));
+  }
+
+  private Reservation admitStoredQuery(Plan plan) {
+    return admission.preadmitQuery("ann", 1).admitPlan(plan, /* isStored= */ true, false);
+  }
+
+  private void admitTypicalPlans(Plan plan, int count) {
+    for (int index = 0; index < count; index++) {
+      try (var preadmission = admission.preadmitQuery("ann", 1)) {
+        reservations.add(preadmission.admitPlan(plan, false, /* isTypical= */ true));
+      }
+    }
+  }
+
   private QueryError admitUntilRefusal(String user, Plan plan) {
     return IntStream.range(0, 5_000)
         .mapToObj(_ -> findRefusal(user, plan))
@@ -346,8 +402,8 @@ class AdmissionControllerTest {
   }
 
   private QueryError findRefusal(String user, Plan plan) {
-    try {
-      reservations.add(admission.admitQuery(user, admission.admitAnalysis(user, () -> plan)));
+    try (var preadmission = admission.admitAnalysis(user, () -> admission.preadmitQuery(user, 1))) {
+      reservations.add(preadmission.admitPlan(plan, false, /* isTypical= */ false));
       return null;
     } catch (QueryException refusal) {
       return refusal.getError();

@@ -11,15 +11,15 @@ import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.telemetry.ClusterStatus;
 import io.crosswind.server.telemetry.StageTracker;
 import io.crosswind.server.telemetry.Telemetry;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * Reports the cluster that a test builds, with every reserved stage added to its site's backlog.
  */
 final class FixedTelemetry implements Telemetry {
   final ClusterState.Builder cluster = ClusterState.builder().setCompressionRatio(1);
-  final List<Stage> reservedStages = new ArrayList<>();
+  final List<Stage> reservedStages = new CopyOnWriteArrayList<>();
   boolean isCpuSaturated;
   double backlogFactor = 1;
 

@@ -56,11 +56,11 @@ class GatewayFailoverAdmissionTest {
         new AdmissionController(
             telemetry,
             () -> new LimitsConfig(MAX_QUEUE_MILLIS, 1, 1, 1, 1, 0),
-            _ -> SiteStalls.NONE,
+            () -> SiteStalls.NONE,
             () -> 0);
     for (int admittedCount = 0; ; admittedCount++) {
       try {
-        var _ = admission.admitQuery("ann", admission.admitAnalysis("ann", () -> plan));
+        var _ = admission.preadmitQuery("ann", 0).admitPlan(plan, false, false);
       } catch (QueryException _) {
         return admittedCount;
       }

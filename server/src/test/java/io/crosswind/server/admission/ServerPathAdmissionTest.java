@@ -103,7 +103,7 @@ class ServerPathAdmissionTest {
         new AdmissionController(
             telemetry,
             () -> new LimitsConfig(10_000, 1, 1, 1, 1, 0),
-            _ -> SiteStalls.NONE,
+            () -> SiteStalls.NONE,
             () -> 0);
     Stage scan =
         Stage.create(
@@ -123,7 +123,7 @@ class ServerPathAdmissionTest {
                 List.of()));
 
     for (int index = 0; index < 60; index++) {
-      var _ = admission.admitQuery("ann", admission.admitAnalysis("ann", () -> plan));
+      var _ = admission.preadmitQuery("ann", 0).admitPlan(plan, false, false);
     }
   }
 }

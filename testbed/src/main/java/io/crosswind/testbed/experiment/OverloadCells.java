@@ -5,7 +5,9 @@ import static io.crosswind.testbed.benchmark.Percentiles.computePercentile;
 
 import io.crosswind.testbed.benchmark.Scenario;
 import io.crosswind.testbed.benchmark.Trace;
+import io.crosswind.testbed.client.QueryOutcome;
 import io.crosswind.testbed.fleet.CrosswindNode;
+import io.crosswind.testbed.process.Parallel;
 import io.crosswind.testbed.workload.Bottleneck;
 import io.crosswind.testbed.workload.Query;
 import java.io.IOException;
@@ -15,10 +17,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Runs the cells of {@link OverloadCommand} on one cluster, and prints their verdicts. */
 record OverloadCells(Session session, Path outputDirectory) {
   private static final int USER_COUNT = 41;
+  private static final int CONNECTIONS_PER_USER = 4;
   private static final int CAPACITY_CLIENT_COUNT = 18;
   private static final double WARMUP_SECONDS = 15;
   private static final double CAPACITY_SECONDS = 15;
@@ -36,6 +40,7 @@ record OverloadCells(Session session, Path outputDirectory) {
     Supplier<Query> queries = () -> bottleneck.createQuery(random);
     String name = bottleneck.name().toLowerCase(Locale.ROOT);
     double capacity = measureCapacity(name, queries);
+    openConnections();
     boolean hasPassed = true;
     for (int multiple : multiples) {
       double startSeconds = session.readSeconds();
@@ -44,8 +49,8 @@ record OverloadCells(Session session, Path outputDirectory) {
       session.sleepUntil(session.readSeconds() + OverloadExperiment.RECOVERY_DELAY_SECONDS);
       List<Session.Execution> recovery =
           runQueries(RECOVERY_QUERY_COUNT, 2 * RECOVERY_QUERY_COUNT / capacity, queries);
-      double goodputFraction =
-          OverloadExperiment.computeGoodput(executions, startSeconds, seconds) / capacity;
+      double goodput = OverloadExperiment.computeGoodput(executions, startSeconds, seconds);
+      double goodputFraction = goodput / capacity;
       hasPassed &=
           reportCell(
               "%s-%dx".formatted(name, multiple),
@@ -54,8 +59,8 @@ record OverloadCells(Session session, Path outputDirectory) {
                   .checkOverload(executions, goodputFraction)
                   .checkAllAnswered(recovery, "10 s after the backlog had drained"));
       System.out.printf(
-          "  goodput %.0f%% of the capacity; afterwards %s%n",
-          100 * goodputFraction, Session.formatSummary(recovery));
+          "  goodput %.1f queries/s, %.0f%% of the capacity; afterwards %s%n",
+          goodput, 100 * goodputFraction, Session.formatSummary(recovery));
     }
     return hasPassed;
   }
@@ -95,6 +100,7 @@ record OverloadCells(Session session, Path outputDirectory) {
   }
 
   private boolean checkBursts(String name, Supplier<Query> queries) throws IOException {
+    openConnections();
     boolean hasPassed = true;
     for (int number = 1; number <= BURST_COUNT; number++) {
       List<Session.Execution> executions = runQueries(BurstExperiment.QUERY_COUNT, 1, queries);
@@ -106,6 +112,13 @@ record OverloadCells(Session session, Path outputDirectory) {
       session.sleepUntil(session.readSeconds() + OverloadExperiment.RECOVERY_DELAY_SECONDS);
     }
     return hasPassed;
+  }
+
+  /** A handshake takes four round trips, which must not count as the time of a refusal. */
+  private void openConnections() {
+    Parallel.runForEach(
+        IntStream.range(0, USER_COUNT).boxed().toList(),
+        index -> session.openConnections(Session.DEFAULT_USER + index, CONNECTIONS_PER_USER));
   }
 
   private double measureCapacity(String name, Supplier<Query> queries) {
@@ -144,7 +157,23 @@ record OverloadCells(Session session, Path outputDirectory) {
         nodes.get(index % nodes.size()), Session.DEFAULT_USER + index % USER_COUNT, query);
   }
 
-  /** Also saves the reports of late queries. Returns whether the cell passed. */
+  /** Returns the start, the node, the seconds, and the estimated seconds or the error. */
+  private static String formatExecution(Session.Execution execution) {
+    QueryOutcome.Timing timing = execution.findTiming();
+    return "%.3f\t%s\t%.3f\t%s"
+        .formatted(
+            execution.startSeconds(),
+            execution.node().getId(),
+            execution.seconds(),
+            timing == null
+                ? execution.outcome().toString().replace('\n', ' ')
+                : timing.estimatedMillis() / 1e3);
+  }
+
+  /**
+   * Also saves each query's times, and the reports of late queries. Returns whether the cell
+   * passed.
+   */
   private boolean reportCell(
       String name, List<Session.Execution> executions, OverloadVerdict verdict) throws IOException {
     List<Session.Execution> answered =
@@ -163,7 +192,7 @@ record OverloadCells(Session session, Path outputDirectory) {
             "an answer was wrong");
     System.out.printf(
         "%s: %s%n  %d accepted, %d late, p50 %.1f s, longest %.1f s; median estimate %.2f times the actual"
-            + " time, error %.0f%%; %d refused, p99 %.2f s %s%n",
+            + " time, error %.0f%%; %d refused, p50 %.2f s, p99 %.2f s %s%n",
         name,
         verdict,
         executions.size() - refused.size(),
@@ -176,8 +205,12 @@ record OverloadCells(Session session, Path outputDirectory) {
             timing -> timing.estimatedMillis() / timing.actualMillis()),
         100 * OverloadVerdict.computeMedianEstimateError(answered),
         refused.size(),
+        refused.isEmpty() ? 0 : computePercentile(50, refused, Session.Execution::seconds),
         refused.isEmpty() ? 0 : computePercentile(99, refused, Session.Execution::seconds),
         OverloadExperiment.countErrors(executions));
+    Files.write(
+        outputDirectory.resolve(name + ".tsv"),
+        executions.stream().map(OverloadCells::formatExecution).toList());
     if (areNodesRunning) {
       Files.writeString(
           outputDirectory.resolve(name + "-late.json"),

@@ -190,10 +190,14 @@ final class Session implements AutoCloseable {
 
   /** Gives the default user {@code connectionCount} idle connections to each node. */
   void openConnections(int connectionCount) {
+    openConnections(DEFAULT_USER, connectionCount);
+  }
+
+  void openConnections(String user, int connectionCount) {
     Parallel.runForEach(
         getFleet().getNodes(),
         node ->
-            getClient(node, DEFAULT_USER)
+            getClient(node, user)
                 .openIdleConnections(Math.min(connectionCount, MAX_CONNECTION_COUNT)));
   }
 

@@ -9,7 +9,8 @@ import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
-import io.crosswind.server.admission.LinkBacklogReporter;
+import io.crosswind.server.admission.AdmissionController;
+import io.crosswind.server.admission.GroupQuotas;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.cluster.querylog.FinishingMark;
 import io.crosswind.server.cluster.querylog.SavedQuery;
@@ -44,7 +45,6 @@ public final class Coordinator implements QueryService, AutoCloseable {
   private final CoordinatorServices services;
   private final SlowStart slowStart =
       new SlowStart(Math.max(2, Runtime.getRuntime().availableProcessors()));
-  private final LinkBacklogReporter linkReporter;
   private final ReportRouter reportRouter;
   private final QueryGroups groups;
   private final QueryDirectory directory;
@@ -58,8 +58,6 @@ public final class Coordinator implements QueryService, AutoCloseable {
       CoordinatorServices services, QueryDirectory directory, RequestBuilder requestBuilder) {
     this.services = services;
     this.requestBuilder = requestBuilder;
-    linkReporter =
-        new LinkBacklogReporter(services.exchange(), services.membership(), services.admission());
     reportRouter = new ReportRouter(services.exchange());
     groups = new QueryGroups(services, reportRouter);
     this.directory = directory;
@@ -103,7 +101,6 @@ public final class Coordinator implements QueryService, AutoCloseable {
   /** Stops the unfinished queries and leaves them in the log, for another node to take over. */
   @Override
   public void close() {
-    linkReporter.close();
     supersessionMonitor.close();
 
     directory
@@ -227,10 +224,35 @@ public final class Coordinator implements QueryService, AutoCloseable {
       CancellationToken cancellation) {
     Instant now = Instant.ofEpochMilli(System.currentTimeMillis());
     checkAvailability();
+    GroupQuotas.Permit permit;
+    try {
+      permit = services.admission().getGroupQuotas().acquirePermit(request.submitter().groups());
+    } catch (QueryException failure) {
+      throw countRefusal(failure);
+    }
+    try {
+      Submission submission = startSubmission(request, now, isStored, idempotencyKey, cancellation);
+      var _ = submission.attempt().getOutcomeDecision().thenRun(permit::release);
+      return submission;
+    } catch (RuntimeException | Error failure) {
+      permit.release();
+      throw failure;
+    }
+  }
+
+  private Submission startSubmission(
+      QueryRequest request,
+      Instant now,
+      boolean isStored,
+      @Nullable String idempotencyKey,
+      CancellationToken cancellation) {
     QueryWork work =
         groups.assignWork(
             request, now, cancellation, () -> admitWork(request, now, isStored, cancellation));
     try {
+      if (work instanceof GroupMember member && !member.isFirst()) {
+        member.admitDelivery(isStored);
+      }
       return saveSubmission(work, now, isStored, idempotencyKey);
     } catch (RuntimeException | Error failure) {
       work.close(QueryWork.Ending.DISCARDED);
@@ -241,23 +263,25 @@ public final class Coordinator implements QueryService, AutoCloseable {
   /** Plans and admits the work of a new group. */
   private QueryGroup.Work admitWork(
       QueryRequest request, Instant now, boolean isStored, CancellationToken cancellation) {
-    PlannedQuery query = planSubmission(request, now, cancellation);
-    SlowStart.Permit permit =
-        request.options().isPlanForced()
-            ? null
-            : slowStart
-                .requestPermit(
-                    query.plan(), () -> Fingerprints.hashRelation(request.query().relation()))
-                .orElse(null);
+    long shape = hashShape(request);
+    SlowStart.Permit permit = null;
     try {
-      if (permit != null && !permit.getGrant().isDone()) {
-        awaitPermit(permit, request, cancellation);
-        checkAvailability();
-        query = planSubmission(request, now, cancellation);
-        permit.endSlowStartIfWaiting();
+      try (var preadmission = preadmitQuery(request, shape)) {
+        PlannedQuery query = planSubmission(request, now, cancellation);
+        if (!request.options().isPlanForced()) {
+          permit = slowStart.requestPermit(query.plan(), () -> shape).orElse(null);
+        }
+        if (permit == null || permit.getGrant().isDone()) {
+          return admitPlan(preadmission, query, isStored, permit);
+        }
       }
-      return new QueryGroup.Work(
-          query, admitPlan(query, isStored), AdoptableStages.NONE, 0, permit);
+      awaitPermit(permit, request, cancellation);
+      checkAvailability();
+      permit.endSlowStartIfWaiting();
+      try (var preadmission = preadmitQuery(request, shape)) {
+        return admitPlan(
+            preadmission, planSubmission(request, now, cancellation), isStored, permit);
+      }
     } catch (RuntimeException | Error failure) {
       if (permit != null) {
         permit.release(/* hasSucceeded= */ false);
@@ -266,10 +290,33 @@ public final class Coordinator implements QueryService, AutoCloseable {
     }
   }
 
-  private Reservation admitPlan(PlannedQuery query, boolean isStored) {
+  private static long hashShape(QueryRequest request) {
+    try {
+      return Fingerprints.hashRelation(request.query().relation());
+    } catch (StackOverflowError _) {
+      // Planning has a larger stack than this thread.
+      return request.query().sql().hashCode();
+    }
+  }
+
+  private AdmissionController.Preadmission preadmitQuery(QueryRequest request, long shape) {
+    try {
+      return services.admission().preadmitQuery(request.user(), shape);
+    } catch (QueryException failure) {
+      throw countRefusal(failure);
+    }
+  }
+
+  private QueryGroup.Work admitPlan(
+      AdmissionController.Preadmission preadmission,
+      PlannedQuery query,
+      boolean isStored,
+      SlowStart.@Nullable Permit permit) {
     checkEstimate(query, isStored);
     try {
-      return services.admission().admitQuery(query.request().user(), query.plan(), isStored);
+      Reservation reservation =
+          preadmission.admitPlan(query.plan(), isStored, query.readsAllPartitions());
+      return new QueryGroup.Work(query, reservation, AdoptableStages.NONE, 0, permit);
     } catch (QueryException failure) {
       throw countRefusal(failure);
     }
@@ -480,7 +527,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
           estimateQuery(
               member.getQuery(),
               isStored,
-              member.getGroup().getWork().join().reservation().getLinkWaitSeconds(),
+              member.getLinkWaitSeconds(),
               member.getStartDelaySeconds());
       case CacheHit hit ->
           services

@@ -1,7 +1,10 @@
 package io.crosswind.server.execution.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.batch.BatchSource;
@@ -24,7 +27,7 @@ final class GroupMember implements QueryWork {
   private final CoordinatorServices services;
 
   /** Counts this query at admission. Null for the first member, which the group's one counts. */
-  private final @Nullable Reservation reservation;
+  private volatile @Nullable Reservation reservation;
 
   private final CompletableFuture<Boolean> readingEnd = new CompletableFuture<>();
   private volatile boolean hasAcquiredPermit;
@@ -61,6 +64,25 @@ final class GroupMember implements QueryWork {
     return reservation == null;
   }
 
+  /** Charges what this further member decodes, sends and stores, or throws a refusal. */
+  void admitDelivery(boolean isStored) {
+    Reservation count = requireNonNull(reservation);
+    try {
+      reservation = services.admission().admitReader(request.user(), getQuery().plan(), isStored);
+    } catch (QueryException failure) {
+      throw Coordinator.countRefusal(failure);
+    }
+    count.close();
+  }
+
+  /** Returns the longest wait at a link after the start that admission has predicted. */
+  double getLinkWaitSeconds() {
+    Reservation own = reservation;
+    return Math.max(
+        group.getWork().join().reservation().getLinkWaitSeconds(),
+        own == null ? 0 : own.getLinkWaitSeconds());
+  }
+
   /** Returns the group's plan with this member's request. */
   PlannedQuery getQuery() {
     PlannedQuery shared = group.getWork().join().query();
@@ -73,12 +95,18 @@ final class GroupMember implements QueryWork {
     return Math.max(0, (group.getScheduledNanos() - System.nanoTime()) / 1e9);
   }
 
-  /** Returns how much earlier than scheduled the group has started. */
+  /**
+   * Returns how much earlier than scheduled the group has started; negative if it queued longer.
+   */
   double getEarlyStartSeconds() {
-    return group
-        .findRun()
-        .map(run -> Math.max(0, (group.getScheduledNanos() - run.startNanos()) / 1e9))
-        .orElse(0.0);
+    double seconds =
+        group
+            .findRun()
+            .map(run -> (group.getScheduledNanos() - run.startNanos()) / 1e9)
+            .orElse(0.0);
+    return group.getWork().join().reservation().getStartWaitSeconds() > 0
+        ? seconds
+        : Math.max(0, seconds);
   }
 
   @Override

@@ -133,8 +133,7 @@ final class PlanReviewer {
       return reviewPlan();
     }
     // On saturated cores every query is late, and a switch only adds transfers.
-    if (services.admission().isSaturatedByLargeQueries()
-        && !replanner.getSchedule().hasRowViolation()) {
+    if (services.admission().hasNodeQueue() && !replanner.getSchedule().hasRowViolation()) {
       return Optional.empty();
     }
     return getElapsedSeconds() < nextQueuedReviewSeconds && isOnlyQueued()

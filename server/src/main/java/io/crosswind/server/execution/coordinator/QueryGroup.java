@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The group accepts members only until it starts, so every snapshot and every confirmation of a
  * proof is later than every member's submission, unless all members allow a stale proof. It starts
- * at once unless equal groups are running. Each member reads the execution's spools at its own
- * pace, and the last one releases them.
+ * at once unless equal groups are running, or admission queues it. Each member reads the
+ * execution's spools at its own pace, and the last one releases them.
  */
 final class QueryGroup {
   /**
@@ -40,9 +40,6 @@ final class QueryGroup {
    * further running group doubles the fraction, so that about four run at once under any load.
    */
   private static final double MIN_INTERVAL_FRACTION = 1.0 / 16;
-
-  /** Admission does not see what further members decode and send, so that is limited. */
-  private static final double MAX_DELIVERED_BYTE_COUNT = 256 << 20;
 
   /** An admitted plan. */
   record Work(
@@ -75,7 +72,10 @@ final class QueryGroup {
   private final AtomicReference<@Nullable CacheWriter> cacheWriter;
   private List<QueryGroup> predecessors;
   private volatile long scheduledNanos = System.nanoTime();
-  private double maxMemberCount = Double.POSITIVE_INFINITY;
+
+  /** When the interval behind the predecessors ends. */
+  private volatile long intervalEndNanos = scheduledNanos;
+
   private long timeoutMillis;
   private long maxStalenessMillis;
   private int joinedCount = 1;
@@ -128,12 +128,12 @@ final class QueryGroup {
     return completion;
   }
 
-  /** Returns the latest time of the start, which is known with the work. */
+  /** Returns the predicted time of the start, which is known with the work. */
   long getScheduledNanos() {
     return scheduledNanos;
   }
 
-  /** Returns empty if the group has started or is full, or lacks the work that is required. */
+  /** Returns empty if the group has started, or lacks the work that is required. */
   Optional<GroupMember> tryAddMember(QueryRequest request, boolean requiresWork) {
     // A starting group holds its monitor while it dispatches.
     return isSealed ? Optional.empty() : tryAddMemberLocked(request, requiresWork);
@@ -141,7 +141,7 @@ final class QueryGroup {
 
   private synchronized Optional<GroupMember> tryAddMemberLocked(
       QueryRequest request, boolean requiresWork) {
-    if (isSealed || joinedCount + 1 > maxMemberCount || (requiresWork && !work.isDone())) {
+    if (isSealed || (requiresWork && !work.isDone())) {
       return Optional.empty();
     }
     joinedCount++;
@@ -169,18 +169,21 @@ final class QueryGroup {
       throw failure;
     }
     synchronized (this) {
-      maxMemberCount =
-          MAX_DELIVERED_BYTE_COUNT
-              / Math.max(1, DeliveryTime.predictResultBytes(planned.query().plan()));
       predecessors = predecessors.stream().filter(group -> !group.completion.isDone()).toList();
-      scheduledNanos = computeStartNanos(planned.query());
+      intervalEndNanos = computeStartNanos(planned.query());
+      long nowNanos = System.nanoTime();
+      scheduledNanos =
+          nowNanos
+              + Math.max(
+                  intervalEndNanos - nowNanos,
+                  (long) (1e9 * planned.reservation().getStartWaitSeconds()));
     }
     work.complete(planned);
   }
 
   /**
-   * Starts the execution now or at its scheduled time. The first caller's {@code context} names it
-   * at workers and sources.
+   * Starts the execution once its interval has ended and admission allows it. The first caller's
+   * {@code context} names it at workers and sources.
    */
   void requestStart(Assignment.QueryContext context, RetryBudget retryBudget) {
     CompletableFuture<?>[] completions;
@@ -193,16 +196,23 @@ final class QueryGroup {
           predecessors.stream().map(QueryGroup::getCompletion).toArray(CompletableFuture<?>[]::new);
       predecessors = List.of();
     }
-    long delayNanos = scheduledNanos - System.nanoTime();
-    if (delayNanos <= 0) {
+    long delayNanos = intervalEndNanos - System.nanoTime();
+    CompletableFuture<?> start = work.join().reservation().getStart();
+    if (delayNanos > 0) {
+      start =
+          CompletableFuture.allOf(
+              start,
+              Timeouts.completeOnTimeout(
+                  CompletableFuture.allOf(completions).thenApply(_ -> true),
+                  false,
+                  Duration.ofNanos(delayNanos)));
+    }
+    if (start.isDone()) {
       startExecution(context, retryBudget);
     } else {
       var _ =
-          Timeouts.completeOnTimeout(
-                  CompletableFuture.allOf(completions).thenApply(_ -> true),
-                  false,
-                  Duration.ofNanos(delayNanos))
-              .thenRunAsync(() -> startExecution(context, retryBudget), Thread::startVirtualThread);
+          start.thenRunAsync(
+              () -> startExecution(context, retryBudget), Thread::startVirtualThread);
     }
   }
 
@@ -300,7 +310,7 @@ final class QueryGroup {
     // Tests set the system property.
     intervalNanos =
         Math.max(intervalNanos, 1e6 * Integer.getInteger("crosswind.groupIntervalMillis", 0));
-    long ageNanos = nowNanos - predecessors.getLast().scheduledNanos;
+    long ageNanos = nowNanos - predecessors.getLast().intervalEndNanos;
     long maxDelayNanos =
         TimeUnit.MILLISECONDS.toNanos(services.config().get().limits().maxQueueMs()) / 2;
     return nowNanos

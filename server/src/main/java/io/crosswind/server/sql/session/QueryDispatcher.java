@@ -218,6 +218,13 @@ public final class QueryDispatcher {
             .withPolicies(requests.selectPolicies(user).retainTables(query.tables()).policies());
     QueryRequest request =
         session.createRequest(client, query, userContext, parameterValues, receivedNanos);
+    request =
+        request.withTimeoutMillis(
+            config
+                .get()
+                .limits()
+                .groups()
+                .limitTimeoutMillis(request.timeoutMillis(), user.groups()));
     if (config.get().limits().maxEstimateMs() > 0
         && !query.tables().isEmpty()
         && !request.options().assumedConditions().isEmpty()) {
@@ -351,14 +358,15 @@ public final class QueryDispatcher {
   /** The coordinator records {@code event} once the query has an ID, before it saves the query. */
   private QueryRequest attachSubmitter(
       String event, Client client, QueryRequest request, long maxStalenessMillis) {
+    User user = accessControl.getUser(client);
     return request.withSubmitter(
         new Submitter(
             new UserPolicies(request.origin().context().policies())
                 .recordPolicies(
-                    accessControl.getUser(client).describeAccess(request.query().relations()),
-                    request.query().tables()),
+                    user.describeAccess(request.query().relations()), request.query().tables()),
             id -> recordQuery(event, client, request.query(), id),
-            maxStalenessMillis));
+            maxStalenessMillis,
+            user.groups()));
   }
 
   private void recordQuery(String event, Client client, AnalyzedQuery query, String id) {

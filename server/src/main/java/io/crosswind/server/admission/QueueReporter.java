@@ -5,29 +5,25 @@ import io.crosswind.server.concurrent.PeriodicTask;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.Exchange;
 import java.time.Duration;
-import java.util.List;
 
-/**
- * Tells the other coordinators of this one's transfers on busy links. A sender reports only the
- * bytes in its window, and a source reports none.
- */
-public final class LinkBacklogReporter implements AutoCloseable {
+/** Exchanges {@link QueueReport}s with the other nodes, and runs the timers of the queue. */
+public final class QueueReporter implements AutoCloseable {
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(250);
-  private static final long REFRESH_INTERVAL_NANOS = LinkBacklogs.MAX_REPORT_AGE.toNanos() / 3;
+  private static final long REFRESH_INTERVAL_NANOS =
+      AdmissionController.MAX_REPORT_AGE.toNanos() / 3;
 
   private final PeriodicTask reporting;
-  private LinkBacklogs.Report sentReport = new LinkBacklogs.Report(List.of());
+  private QueueReport sentReport = QueueReport.EMPTY;
   private long sentNanos;
 
   /** Registers with {@code exchange}, which must not have been started. */
-  public LinkBacklogReporter(
-      Exchange exchange, Membership membership, AdmissionController admission) {
-    exchange.registerHandler(LinkBacklogs.Report.class, admission::applyLinkReport);
+  public QueueReporter(Exchange exchange, Membership membership, AdmissionController admission) {
+    exchange.registerHandler(QueueReport.class, admission::applyReport);
     reporting =
         new PeriodicTask(
-            "link-backlog-reports",
+            "queue-reports",
             REPORT_INTERVAL,
-            () -> sendReport(exchange, membership, admission.createLinkReport()));
+            () -> sendReport(exchange, membership, admission.pollQueues()));
   }
 
   @Override
@@ -35,9 +31,10 @@ public final class LinkBacklogReporter implements AutoCloseable {
     reporting.close();
   }
 
-  private void sendReport(Exchange exchange, Membership membership, LinkBacklogs.Report report) {
+  private void sendReport(Exchange exchange, Membership membership, QueueReport report) {
     if (report.equals(sentReport)
-        && (report.entries().isEmpty() || System.nanoTime() - sentNanos < REFRESH_INTERVAL_NANOS)) {
+        && (report.equals(QueueReport.EMPTY)
+            || System.nanoTime() - sentNanos < REFRESH_INTERVAL_NANOS)) {
       return;
     }
     sentReport = report;

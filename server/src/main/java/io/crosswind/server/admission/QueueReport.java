@@ -1,0 +1,22 @@
+package io.crosswind.server.admission;
+
+import java.util.List;
+import java.util.Map;
+
+/** What one node publishes about its queues. It replaces that node's previous report. */
+record QueueReport(
+    List<Entry> entries, SiteStalls stalls, Map<String, Integer> queryCountsByGroup) {
+  static final QueueReport EMPTY = new QueueReport(List.of(), SiteStalls.NONE, Map.of());
+
+  /**
+   * The sender's queries at one node or link, in the units of {@link Demand#amount}.
+   *
+   * @param utilization the fraction of the resource that its started queries would use
+   */
+  record Entry(
+      Resource resource,
+      int startedCount,
+      float startedAmount,
+      float utilization,
+      float waitingAmount) {}
+}

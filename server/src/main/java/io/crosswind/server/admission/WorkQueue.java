@@ -1,0 +1,217 @@
+package io.crosswind.server.admission;
+
+import io.crosswind.planner.cost.Backlog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The work that queries have charged to one resource, and the rate at which it drains. Not
+ * thread-safe.
+ */
+final class WorkQueue {
+  /** Started queries ask for this multiple of the capacity, so that their phases overlap. */
+  private static final double TARGET_UTILIZATION = 2;
+
+  /** Covers the round trips of a query, in which it uses no resource. */
+  private static final double MIN_LATENCY_SECONDS = 0.5;
+
+  /** The drain rate is averaged over this time with a queue, and soon forgotten without. */
+  private static final double MEMORY_SECONDS = 10;
+
+  private static final double IDLE_MEMORY_SECONDS = 2;
+
+  /** Queries that are blocked elsewhere, as by a lock, finish nothing at a healthy resource. */
+  private static final double MIN_RATE_FRACTION = 1.0 / 16;
+
+  /** After a few times this long with a queue, the work in flight no longer biases the rate. */
+  private static final double CONVERGENCE_SECONDS = 4;
+
+  /** Less work delays no query of another coordinator. */
+  private static final double MIN_REPORTED_SECONDS = 0.25;
+
+  private final Map<Ticket, Double> planningAmounts = new HashMap<>();
+  private final Map<Ticket, Double> startedAmounts = new HashMap<>();
+  private List<QueueReport.Entry> remoteEntries = List.of();
+
+  /** The model's rate, as of the last query. */
+  private double modelRate = 1;
+
+  private boolean hasWaitingQuery;
+  private long updateNanos;
+
+  /** The time for which queries have waited, weighted by this coordinator's share. */
+  private double busySeconds;
+
+  private double finishedAmount;
+
+  /** The started work when a query last waited. */
+  private double inFlightAmount;
+
+  void setModelRate(double unitsPerSecond) {
+    modelRate = unitsPerSecond;
+  }
+
+  void setRemoteEntries(List<QueueReport.Entry> entries) {
+    remoteEntries = entries;
+  }
+
+  void setPlanningAmount(Ticket ticket, double amount) {
+    setAmount(planningAmounts, ticket, amount);
+  }
+
+  /** If {@code isProgress}, a decrease counts as finished work. */
+  void setStartedAmount(Ticket ticket, double amount, boolean isProgress) {
+    double oldAmount = startedAmounts.getOrDefault(ticket, 0.0);
+    setAmount(startedAmounts, ticket, amount);
+    if (isProgress && hasWaitingQuery) {
+      finishedAmount += Math.max(0, oldAmount - amount);
+    }
+  }
+
+  /** Accounts for the time since the last call, and notes whether a query waits from now on. */
+  void advanceClock(long nowNanos, boolean newHasWaitingQuery) {
+    double seconds = (double) (nowNanos - updateNanos) / 1e9;
+    double factor =
+        Math.exp(-Math.abs(seconds) / (hasWaitingQuery ? MEMORY_SECONDS : IDLE_MEMORY_SECONDS));
+    busySeconds *= factor;
+    finishedAmount *= factor;
+    if (hasWaitingQuery) {
+      double utilization = sumUtilization(Double.POSITIVE_INFINITY);
+      busySeconds += seconds * utilization / (utilization + sumRemoteUtilization() + 1e-9);
+      inFlightAmount =
+          Math.min(
+              sumStartedAmount(Double.POSITIVE_INFINITY),
+              computeUtilizationLimit() * MIN_LATENCY_SECONDS * modelRate);
+    }
+    updateNanos = nowNanos;
+    hasWaitingQuery = newHasWaitingQuery;
+  }
+
+  boolean hasWaitingQuery() {
+    return hasWaitingQuery;
+  }
+
+  /**
+   * Returns the model's rate, unless the measurement contradicts it. The work done differs from the
+   * work finished by at most the work in flight.
+   */
+  double estimateRate() {
+    if (busySeconds < 1e-3 || inFlightAmount <= 0) {
+      return modelRate;
+    }
+    double tolerance = inFlightAmount * Math.exp(-busySeconds / CONVERGENCE_SECONDS);
+    return Math.clamp(
+        modelRate,
+        (finishedAmount - tolerance) / busySeconds,
+        Math.max(MIN_RATE_FRACTION * modelRate, (finishedAmount + tolerance) / busySeconds));
+  }
+
+  /** Returns whether a query may start now. Larger queries hold it up only as its equals would. */
+  boolean hasCapacity(double amount, double latencySeconds) {
+    return sumUtilization(computeUtilization(amount, latencySeconds)) < computeUtilizationLimit();
+  }
+
+  /** Returns the time in which all coordinators start {@code aheadAmount} of this one's work. */
+  double predictQueueSeconds(double aheadAmount) {
+    double totalAmount = aheadAmount;
+    for (QueueReport.Entry entry : remoteEntries) {
+      totalAmount += Math.min(aheadAmount, entry.waitingAmount());
+    }
+    return totalAmount / estimateRate();
+  }
+
+  /** Returns the delay from sharing the resource with the started queries of all coordinators. */
+  double predictSharingSeconds(double amount) {
+    double totalAmount = sumStartedAmount(amount);
+    for (QueueReport.Entry entry : remoteEntries) {
+      totalAmount += Math.min(entry.startedAmount(), entry.startedCount() * amount);
+    }
+    return totalAmount / estimateRate();
+  }
+
+  /** Returns the work that is planned before a new query of {@code user}. Users take turns. */
+  double sumPlanningAmount(String user, double amount) {
+    Map<String, Double> amountsByUser = new HashMap<>();
+    planningAmounts.forEach((ticket, planned) ->
+        amountsByUser.merge(ticket.user, Math.min(planned, amount), Double::sum));
+    double turnAmount = amountsByUser.getOrDefault(user, 0.0) + amount;
+    return amountsByUser.values().stream().mapToDouble(sum -> Math.min(sum, turnAmount)).sum();
+  }
+
+  UserShare getUserShare(String user) {
+    List<Backlog.Group> groups = new ArrayList<>();
+    Set<String> otherUsers = new HashSet<>();
+    startedAmounts.forEach((ticket, amount) -> {
+      if (ticket.user.equals(user)) {
+        groups.add(new Backlog.Group(1, amount));
+      } else {
+        otherUsers.add(ticket.user);
+      }
+    });
+    return new UserShare(Backlog.mergeGroups(groups), otherUsers.size());
+  }
+
+  /** The started work at this resource, as one user competes with it. */
+  record UserShare(Backlog ownBacklog, int otherUserCount) {}
+
+  Optional<QueueReport.Entry> createReportEntry(Resource resource, double waitingAmount) {
+    double startedAmount = sumStartedAmount(Double.POSITIVE_INFINITY);
+    return startedAmount + waitingAmount < MIN_REPORTED_SECONDS * estimateRate()
+        ? Optional.empty()
+        : Optional.of(
+            new QueueReport.Entry(
+                resource,
+                startedAmounts.size(),
+                (float) startedAmount,
+                (float) sumUtilization(Double.POSITIVE_INFINITY),
+                (float) waitingAmount));
+  }
+
+  /** A coordinator gets an equal share, or what the others leave. */
+  private double computeUtilizationLimit() {
+    return Math.max(
+        TARGET_UTILIZATION / (1 + remoteEntries.size()),
+        TARGET_UTILIZATION - sumRemoteUtilization());
+  }
+
+  /** A low measured rate does not count, because the queries may be blocked at other resources. */
+  private double computeUtilization(double amount, double latencySeconds) {
+    return amount
+        / Math.max(modelRate, estimateRate())
+        / Math.max(MIN_LATENCY_SECONDS, latencySeconds);
+  }
+
+  private double sumUtilization(double maxUtilization) {
+    double sum = 0;
+    for (Map.Entry<Ticket, Double> entry : startedAmounts.entrySet()) {
+      sum +=
+          entry.getKey().isReader
+              ? 0
+              : Math.min(
+                  maxUtilization,
+                  computeUtilization(entry.getValue(), entry.getKey().demand.latencySeconds()));
+    }
+    return sum;
+  }
+
+  private double sumRemoteUtilization() {
+    return remoteEntries.stream().mapToDouble(QueueReport.Entry::utilization).sum();
+  }
+
+  private double sumStartedAmount(double maxAmount) {
+    return startedAmounts.values().stream().mapToDouble(each -> Math.min(each, maxAmount)).sum();
+  }
+
+  private static void setAmount(Map<Ticket, Double> amounts, Ticket ticket, double amount) {
+    if (amount > 0) {
+      amounts.put(ticket, amount);
+    } else {
+      amounts.remove(ticket);
+    }
+  }
+}
