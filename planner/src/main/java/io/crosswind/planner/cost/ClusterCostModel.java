@@ -107,6 +107,14 @@ public final class ClusterCostModel implements CostModel {
   }
 
   @Override
+  public double estimatePackingSeconds(Site site, double valueCount) {
+    return site instanceof Site.Server server
+        ? ResultFormat.estimatePackingSeconds(
+            valueCount, getServer(server).path().roundTripSeconds())
+        : 0;
+  }
+
+  @Override
   public double predictTransferSeconds(String fromNode, String toNode, double byteCount) {
     if (fromNode.equals(toNode)) {
       return 0;

@@ -41,6 +41,11 @@ public interface CostModel {
     return textByteCount;
   }
 
+  /** Returns the CPU time that {@code site} spends on packing a result or expanding an input. */
+  default double estimatePackingSeconds(Site site, double valueCount) {
+    return 0;
+  }
+
   /** Returns the time for which {@code reads} occupy the device of {@code server}; 0 if cached. */
   default double predictReadSeconds(Site.Server server, PageReads reads) {
     return getLoad(server).storage().disk().predictReadSeconds(reads);

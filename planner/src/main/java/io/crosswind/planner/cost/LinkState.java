@@ -114,6 +114,11 @@ public record LinkState(
             saturatedBytesPerSecond);
   }
 
+  /** Returns the bytes that an idle connection sends without waiting for an acknowledgement. */
+  public double getWindowByteCount() {
+    return Math.max(FIRST_FLIGHT_BYTE_COUNT, initialBytesPerSecond * roundTripSeconds / 2);
+  }
+
   /** Returns the one-way time of a transfer that starts now. */
   public double predictSeconds(double byteCount) {
     return predictLatencySeconds(byteCount) + (queuedByteCount + byteCount) / bytesPerSecond;
@@ -145,8 +150,7 @@ public record LinkState(
   private double predictWindowWaitSeconds(double byteCount) {
     double waitSeconds = 0;
     double sentByteCount = 0;
-    for (double window =
-            Math.max(FIRST_FLIGHT_BYTE_COUNT, initialBytesPerSecond * roundTripSeconds / 2);
+    for (double window = getWindowByteCount();
         initialBytesPerSecond < bytesPerSecond
             && window < bytesPerSecond * roundTripSeconds
             && sentByteCount < byteCount;

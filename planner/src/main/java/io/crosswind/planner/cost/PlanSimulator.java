@@ -267,8 +267,7 @@ final class PlanSimulator {
       boolean isRunning = simulated.progress.state() == StageProgress.State.RUNNING;
       LinkState path = model.getServer(server).path();
       // The path's state is that of one connection, and the parts of a statement run side by side.
-      int partCount =
-          StatementParts.countParts(stage, simulated.inputByteCount, path.roundTripSeconds());
+      int partCount = StatementParts.ofPath(path).countParts(stage, simulated.inputByteCount);
       SimulatedFlow rows =
           resources.createServerFlow(
               server,
@@ -277,6 +276,7 @@ final class PlanSimulator {
                       / partCount,
                   Math.max(0, simulated.work.byteCount() - (double) simulated.progress.byteCount())
                       / partCount,
+                  stage.columnTypes(),
                   path.roundTripSeconds()),
               () -> finishStage(simulated));
       double statementByteCount =

@@ -1,5 +1,6 @@
 package io.crosswind.planner.cost;
 
+import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.schema.VectorType;
 import java.util.List;
 
@@ -26,7 +27,14 @@ public final class ResultFormat {
   /** About 0.2 for keys and repeated text, 0.5 for a uuid, a number or a time, and 1 for prose. */
   private static final double PACKED_BYTES_PER_TEXT_BYTE = 0.4;
 
+  /** What packing a value, or expanding a key, takes a server beyond the text form. */
+  private static final double PACKED_VALUE_SECONDS = 350e-9;
+
   private ResultFormat() {}
+
+  public static double estimatePackingSeconds(double valueCount, double roundTripSeconds) {
+    return roundTripSeconds > MIN_PACKED_ROUND_TRIP_SECONDS ? valueCount * PACKED_VALUE_SECONDS : 0;
+  }
 
   /** {@code isChunk} marks one page range of a scan, whose result is small whatever the scan's. */
   public static boolean isPacked(double textByteCount, boolean isChunk, double roundTripSeconds) {
@@ -52,10 +60,40 @@ public final class ResultFormat {
   /** Returns the bytes on the wire. Most results that are too large to pack at once are chunked. */
   public static double computeByteCount(
       double rowCount, double textByteCount, double roundTripSeconds) {
+    return computeByteCount(rowCount, textByteCount, List.of(), roundTripSeconds);
+  }
+
+  /** {@code types} are those of the result's columns, or empty if they are unknown. */
+  public static double computeByteCount(
+      double rowCount, double textByteCount, List<ValueType> types, double roundTripSeconds) {
     return ClusterCostModel.MESSAGE_BYTE_COUNT
         + (isPacked(textByteCount, textByteCount >= MAX_PACKED_BYTE_COUNT, roundTripSeconds)
-            ? PACKED_BYTES_PER_TEXT_BYTE * textByteCount
+            ? estimatePackedFraction(types) * textByteCount
             : rowCount * 8 + textByteCount * 1.4);
+  }
+
+  /** Returns the size of a packed result of {@code types}, for each byte of its text. */
+  public static double estimatePackedFraction(List<ValueType> types) {
+    double packedByteCount = 0;
+    double textByteCount = 0;
+    for (ValueType type : types) {
+      TypicalValue value = getTypicalValue(VectorType.of(type));
+      packedByteCount += value.packedByteCount();
+      textByteCount += value.textByteCount();
+    }
+    return types.isEmpty() ? PACKED_BYTES_PER_TEXT_BYTE : packedByteCount / textByteCount;
+  }
+
+  private record TypicalValue(double packedByteCount, double textByteCount) {}
+
+  private static TypicalValue getTypicalValue(VectorType type) {
+    return switch (type) {
+      case INTEGER, DATE -> new TypicalValue(1.8, 10);
+      case TIMESTAMP, TIMESTAMPTZ -> new TypicalValue(4, 20);
+      case DECIMAL -> new TypicalValue(3.5, 7);
+      case UUID -> new TypicalValue(16, 37);
+      default -> new TypicalValue(4, 12);
+    };
   }
 
   /** Returns the bytes on the wire of an input whose columns have {@code types}. */

@@ -67,6 +67,11 @@ final class StageWork {
   List<Term> listTimeTerms(Fragment fragment, int columnCount) {
     UnitTimes times = getUnitTimes(fragment);
     Estimate estimate = fragment.estimate();
+    double packingSeconds = 0;
+    for (Placement placement : fragment.placements()) {
+      packingSeconds +=
+          estimatePackingSeconds(fragment, placement, estimate.rowCount() * columnCount);
+    }
     List<Term> terms = new ArrayList<>();
     estimate.cost().reads().forEach(read -> terms.addAll(read.cpuSeconds()));
     terms.add(
@@ -75,6 +80,7 @@ final class StageWork {
             .multiply(
                 Math.max(0, estimate.cost().cpuSeconds() - Term.sumAmounts(terms))
                     + getDivision(fragment).repeatedSeconds()
+                    + packingSeconds
                     + WorkFormulas.estimateOutputSeconds(estimate.rowCount(), columnCount)));
     terms.add(times.startup().multiply(fragment.placements().size()));
     return terms;
@@ -128,6 +134,7 @@ final class StageWork {
     double operatorSeconds =
         (Math.max(0, cost.cpuSeconds() - scanSeconds) + getDivision(fragment).repeatedSeconds())
                 * workShare
+            + estimatePackingSeconds(fragment, placement, rowCount * columnCount)
             + outputSeconds;
     return new Work(
         ownRowCount,
@@ -136,6 +143,16 @@ final class StageWork {
             + scanSeconds * workShare
             + times.operators().amount() * operatorSeconds,
         pageReads);
+  }
+
+  /** {@code resultValueCount} is that of all stages. Each stage gets all inputs. */
+  private double estimatePackingSeconds(
+      Fragment fragment, Placement placement, double resultValueCount) {
+    double valueCount = resultValueCount * placement.share();
+    for (FragmentInput fragmentInput : fragment.fragmentInputs()) {
+      valueCount += fragmentInput.countRows() * fragmentInput.columns().size();
+    }
+    return costModel.estimatePackingSeconds(placement.site(), valueCount);
   }
 
   StatementDivider.Division getDivision(Fragment fragment) {

@@ -21,6 +21,9 @@ public final class ResultSampler {
 
   private static final double MAX_PACING_FRACTION = 0.45;
 
+  /** A smaller result arrives within TCP's first window, and says nothing about the path. */
+  private static final double MIN_RESULT_BYTE_COUNT = 1.5 * LinkState.FIRST_FLIGHT_BYTE_COUNT;
+
   private final LinkEstimator link = new LinkEstimator(/* isPaced= */ false);
   private final SampleWindow initialRates = new SampleWindow(5);
   private final SampleWindow pacingFractions = new SampleWindow(30);
@@ -31,9 +34,22 @@ public final class ResultSampler {
 
   /** Records a whole result that arrived {@code elapsedSeconds} after its statement was sent. */
   public void recordResult(double nowSeconds, double byteCount, double elapsedSeconds) {
-    // Smaller results arrive within TCP's first window and say nothing about the path.
-    if (byteCount < 1.5 * LinkState.FIRST_FLIGHT_BYTE_COUNT) {
-      return;
+    double rampUpSeconds = recordWindow(nowSeconds, byteCount, elapsedSeconds);
+    if (byteCount >= MIN_RESULT_BYTE_COUNT) {
+      double roundTripSeconds = link.getRoundTrip().getSeconds();
+      double seconds = Math.max(0, elapsedSeconds - roundTripSeconds);
+      // One more round trip may be a retransmission, a large statement or the server's pacing.
+      link.addSample(nowSeconds, byteCount, seconds - rampUpSeconds - roundTripSeconds, seconds);
+    }
+  }
+
+  /**
+   * Like {@link #recordResult}, for a result that has shared the path, and so shows the window of
+   * its connection but not the bandwidth. Returns the time that this window explains.
+   */
+  public double recordWindow(double nowSeconds, double byteCount, double elapsedSeconds) {
+    if (byteCount < MIN_RESULT_BYTE_COUNT) {
+      return 0;
     }
     double roundTripSeconds = link.getRoundTrip().getSeconds();
     double seconds = Math.max(0, elapsedSeconds - roundTripSeconds);
@@ -46,12 +62,14 @@ public final class ResultSampler {
             > seconds + roundTripSeconds / 2) {
       initialRate *= 2;
     }
-    initialRates.addSample(initialRate);
+    double rampUpSeconds = link.predictRampUpSeconds(nowSeconds, initialRate, byteCount);
+    // A result that has not waited for an acknowledgement shows only a lower bound.
+    initialRates.addSample(
+        seconds < roundTripSeconds / 2
+            ? Math.max(initialRate, initialRates.computeQuantile(0.5, initialRate))
+            : initialRate);
     link.setInitialRate(initialRates.computeQuantile(0.5, initialRate));
-    // One more round trip may be a retransmission, a large statement or the server's pacing.
-    double senderSeconds =
-        link.predictRampUpSeconds(nowSeconds, initialRate, byteCount) + roundTripSeconds;
-    link.addSample(nowSeconds, byteCount, seconds - senderSeconds, seconds);
+    return rampUpSeconds;
   }
 
   /** Records an interval of a running transfer throughout which the server waited for the path. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.crosswind.planner.schema.SqlText;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.DoubleConsumer;
 
 /**
  * The parameter values of one statement, as text or as {@link PackedArray}s.
@@ -38,12 +39,19 @@ public final class ArrayArguments {
     return arguments.stream().anyMatch(Packed.class::isInstance);
   }
 
-  /** Returns the commands that must precede the statement in its transaction. */
-  public List<Command> createDecoders() {
+  /**
+   * Returns the commands that must precede the statement in its transaction, and that each tell
+   * {@code secondsListener} their duration at the server.
+   */
+  public List<Command> createDecoders(DoubleConsumer secondsListener) {
     List<Command> commands = new ArrayList<>();
     for (int index = 0; index < arguments.size(); index++) {
       if (arguments.get(index) instanceof Packed(PackedArray array)) {
-        commands.add(array.createDecoder(formatSettingName(index)));
+        commands.add(
+            array
+                .createDecoder(formatSettingName(index))
+                .withResultListener(
+                    result -> secondsListener.accept(result.getFirstRow().getDouble(0))));
       }
     }
     return commands;

@@ -22,7 +22,11 @@ final class BinaryValues {
   private BinaryValues() {}
 
   static long readDate(ByteBuffer buffer, int offset) {
-    int days = buffer.getInt(offset);
+    return widenDate(buffer.getInt(offset));
+  }
+
+  /** Maps the infinite dates to the extreme words. */
+  static long widenDate(int days) {
     return days == Integer.MAX_VALUE
         ? Long.MAX_VALUE
         : days == Integer.MIN_VALUE ? Long.MIN_VALUE : days;

@@ -6,8 +6,11 @@ import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.LongVector;
 import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.batch.TextColumnBuilder;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.function.LongBinaryOperator;
 
 /**
  * A list of printed numbers at two characters a byte. PostgreSQL converts it with {@code
@@ -18,6 +21,14 @@ final class Nibbles {
   private static final int MINUS = 0xb;
   private static final int NULL = 0xc;
   private static final int ESCAPE = 0xf;
+
+  /** In a list of times, these stand for a separator after six or three zeros. */
+  private static final int MILLION_SEPARATOR = 0xd;
+
+  private static final int THOUSAND_SEPARATOR = 0xf;
+
+  /** Precedes a time that is not the difference from the one before. */
+  private static final int ABSOLUTE = 0xe;
 
   /** The character of each nibble that stands for one. */
   private static final byte[] CHARACTERS = {
@@ -47,6 +58,32 @@ final class Nibbles {
             .formatted(arraySql));
   }
 
+  /** Returns the SQL that encodes an array of small integers, each as it is. */
+  static String formatCodeEncoder(String arraySql) {
+    return formatDecodeCall("SELECT array_to_string(%s, 'a', 'c') h OFFSET 0".formatted(arraySql));
+  }
+
+  /**
+   * Returns the SQL that encodes an array of dates or timestamps, each as its difference from the
+   * one before. Within one century, that cannot overflow, and a {@code float8} has it to the
+   * microsecond. Any other value is sent as its binary form.
+   */
+  static String formatTimeEncoder(String arraySql, VectorType type) {
+    String typeName = type.name().toLowerCase(Locale.ROOT);
+    boolean isDate = type == VectorType.DATE;
+    return formatDecodeCall(
+        ("SELECT replace(replace(replace(string_agg(CASE WHEN x BETWEEN %4$s AND y BETWEEN %4$s"
+                + " THEN (%5$s)::text ELSE coalesce('e' || ('x' || encode(%2$s_send(x), 'hex'))::%3$s, 'c')"
+                + " END, 'a'), '-', 'b'), '000000a', 'd'), '000a', 'f') h"
+                + " FROM (SELECT unnest(%1$s) x, unnest(NULL::%2$s || trim_array(%1$s, 1)) y) u")
+            .formatted(
+                arraySql,
+                typeName,
+                isDate ? "bit(32)::int4" : "bit(64)::int8",
+                "'1980-01-01' AND '2080-01-01'",
+                isDate ? "x - y" : "(date_part('epoch', x - y) * 1e6)::int8"));
+  }
+
   /** Returns the SQL that encodes an array of {@code numeric} or floats. */
   static String formatNumberEncoder(String arraySql) {
     String text = "array_to_string(%s, 'a', 'c')".formatted(arraySql);
@@ -59,22 +96,47 @@ final class Nibbles {
 
   /** Reads what {@link #formatIntegerEncoder} has encoded. */
   LongVector readIntegers(int count) {
+    return readWords(VectorType.INTEGER, count, (previous, value) -> previous ^ value);
+  }
+
+  /** Reads what {@link #formatCodeEncoder} has encoded. */
+  LongVector readCodes(int count) {
+    return readWords(VectorType.INTEGER, count, (_, value) -> value);
+  }
+
+  /** Reads what {@link #formatTimeEncoder} has encoded. */
+  LongVector readTimes(VectorType type, int count) {
+    LongVector times = readWords(type, count, Long::sum);
+    if (type == VectorType.DATE) {
+      long[] days = times.getValues();
+      Arrays.setAll(days, index -> BinaryValues.widenDate((int) days[index]));
+    }
+    return times;
+  }
+
+  /** {@code decoder} gets the previous value, which is 0 for a NULL, and the next number. */
+  private LongVector readWords(VectorType type, int count, LongBinaryOperator decoder) {
     long[] values = new long[count];
     var nulls = new BitSet();
     for (int index = 0; index < count; index++) {
-      long value = 0;
-      boolean isNegative = false;
+      long previous = index == 0 ? 0 : values[index - 1];
+      long number = 0;
+      long factor = 1;
       for (int nibble = readNibble(); nibble != SEPARATOR; nibble = readNibble()) {
+        if (nibble == MILLION_SEPARATOR || nibble == THOUSAND_SEPARATOR) {
+          factor *= nibble == MILLION_SEPARATOR ? 1_000_000 : 1_000;
+          break;
+        }
         switch (nibble) {
-          case MINUS -> isNegative = true;
+          case MINUS -> factor = -1;
           case NULL -> nulls.set(index);
-          default -> value = 10 * value + nibble;
+          case ABSOLUTE -> previous = 0;
+          default -> number = 10 * number + nibble;
         }
       }
-      long previous = index == 0 ? 0 : values[index - 1];
-      values[index] = nulls.get(index) ? 0 : previous ^ (isNegative ? -value : value);
+      values[index] = nulls.get(index) ? 0 : decoder.applyAsLong(previous, factor * number);
     }
-    return new LongVector(VectorType.INTEGER, values, nulls);
+    return new LongVector(type, values, nulls);
   }
 
   /** Reads what {@link #formatNumberEncoder} has encoded. */

@@ -32,27 +32,36 @@ public final class PackedArray {
   /** A lateral subquery is always the inner side of a nested loop, which keeps the order. */
   private static final String RUNS_SQL =
       """
-      SELECT set_config($1, ARRAY(SELECT v
+      SELECT v
         FROM unnest($2::text::text[], $3::text::int[], string_to_array(encode($4, 'hex'), 'b')) r (p, w, h),
-          LATERAL (SELECT p || lpad((bit_xor(d::int8) OVER (ROWS UNBOUNDED PRECEDING))::text, w, '0') v
-            FROM (SELECT unnest(string_to_array(h, 'a')) d) d) v)::text, true) IS NULL\
+          LATERAL (SELECT %s v
+            FROM (SELECT unnest(string_to_array(h, 'a')) d) d) v\
       """;
+
+  private static final String RUN_NUMBER_SQL = "bit_xor(d::int8) OVER (ROWS UNBOUNDED PRECEDING)";
 
   /** Expanding a sparser bitmap takes longer than parsing the digits. */
   private static final int MAX_BITS_PER_VALUE = 8;
 
   private static final String BITMAP_SQL =
       """
-      SELECT set_config($1, ARRAY(SELECT p || lpad((f + i)::text, w, '0')
+      SELECT %s
         FROM (SELECT *, generate_series(0, n - 1) i FROM unnest($2::text::text[], $3::text::int[],
           $4::text::int8[], $5::text::int[], $6::text::int[]) r (p, w, f, b, n)) r
-        WHERE get_bit($7::bytea, b + i) = 1)::text, true) IS NULL\
+        WHERE get_bit($7::bytea, b + i) = 1\
       """;
 
   private static final String UUIDS_SQL =
       """
-      SELECT set_config($1, ARRAY(SELECT encode(substr($2::bytea, i, 16), 'hex')
-        FROM generate_series(1, length($2::bytea), 16) i)::text, true) IS NULL\
+      SELECT encode(substr($2::bytea, i, 16), 'hex')
+        FROM generate_series(1, length($2::bytea), 16) i\
+      """;
+
+  /** The statement's time starts once its parameters have arrived. */
+  private static final String DECODER_SQL =
+      """
+      SELECT date_part('epoch', clock_timestamp() - statement_timestamp())
+      WHERE set_config($1, ARRAY(%s)::text, true) IS NOT NULL\
       """;
 
   /** What the values of a run share. A NULL has a null {@code prefix}. */
@@ -93,11 +102,14 @@ public final class PackedArray {
   }
 
   /**
-   * Returns the command that stores the array in a setting until the transaction ends. It must run
-   * under {@code search_path = pg_catalog}.
+   * Returns the command that stores the array in a setting until the transaction ends, and returns
+   * the seconds that this took. It must run under {@code search_path = pg_catalog}.
    */
   Command createDecoder(String settingName) {
-    Command command = Command.of(decoderSql, settingName).withBinaryParameters().withCaching();
+    Command command =
+        Command.of(DECODER_SQL.formatted(decoderSql), settingName)
+            .withBinaryParameters()
+            .withCaching();
     parameters.forEach(command::withParameter);
     return command;
   }
@@ -126,6 +138,7 @@ public final class PackedArray {
     List<long[]> numbers = runs.stream().map(run -> run.numbers().build().toArray()).toList();
     List<@Nullable String> prefixes = new ArrayList<>();
     runs.forEach(run -> prefixes.add(run.pattern().prefix()));
+    boolean isNumeric = arrayType.equals("bigint[]") && prefixes.stream().allMatch(""::equals);
     List<byte[]> parameters = new ArrayList<>();
     parameters.add(ArrayLiterals.encodeStrings(prefixes).getBytes(UTF_8));
     parameters.add(encodeNumbers(runs.stream().mapToLong(run -> run.pattern().digitCount())));
@@ -134,11 +147,18 @@ public final class PackedArray {
       double bitCount = numbers.stream().mapToDouble(PackedArray::countBits).sum();
       if (bitCount <= (double) MAX_BITS_PER_VALUE * values.getRowCount()) {
         parameters.addAll(encodeBitmap(numbers, (int) bitCount));
-        return new PackedArray(BITMAP_SQL, parameters, arrayType);
+        return new PackedArray(
+            BITMAP_SQL.formatted(formatValue("f + i", isNumeric)), parameters, arrayType);
       }
     }
     parameters.add(encodeDigits(numbers));
-    return new PackedArray(RUNS_SQL, parameters, arrayType);
+    return new PackedArray(
+        RUNS_SQL.formatted(formatValue(RUN_NUMBER_SQL, isNumeric)), parameters, arrayType);
+  }
+
+  /** Returns the SQL for the value of a run whose number is {@code numberSql}. */
+  private static String formatValue(String numberSql, boolean isNumeric) {
+    return isNumeric ? numberSql : "p || lpad((%s)::text, w, '0')".formatted(numberSql);
   }
 
   private static byte[] encodeDigits(List<long[]> runs) {

@@ -11,11 +11,11 @@ import java.util.Arrays;
  * One batch of a text column in {@link PackedRows}. The server chooses from the batch's first
  * values whether to code it: by a dictionary if they repeat, or as numbers if they end in digits.
  *
- * <p>The plain form is an array literal. The coded form is an array literal, a zero byte, and a
- * code for each row in {@link Nibbles}. The array has the values whose code is NULL, followed by
- * the dictionary or the prefix of the numbers. A code below {@link #MIN_NUMBER_CODE} is a subscript
- * of the dictionary. Any other is the digit 1 followed by the value's last digits, which keeps
- * their leading zeros.
+ * <p>The plain form is an array literal. The coded form is an array literal, a zero byte, a byte
+ * that is 1 for a dictionary, and a code for each row in {@link Nibbles}. The array has the values
+ * whose code is NULL, followed by the dictionary or the prefix of the numbers. A code below {@link
+ * #MIN_NUMBER_CODE} is a subscript of the dictionary. Any other is the digit 1 followed by the
+ * value's last digits, which keeps their leading zeros.
  */
 final class PackedText {
   private static final int SAMPLE_ROW_COUNT = 100;
@@ -33,7 +33,7 @@ final class PackedText {
   static String formatEncoder(String arraySql) {
     return ("(SELECT CASE WHEN f OR length(%1$s[1]) - length(p) BETWEEN 4 AND 17 THEN"
             + " (SELECT convert_to((e || CASE WHEN f THEN d ELSE ARRAY[p] END)::text, 'UTF8')"
-            + " || decode('00', 'hex') || %2$s"
+            + " || CASE WHEN f THEN decode('0001', 'hex') || %6$s ELSE decode('0000', 'hex') || %2$s END"
             + " FROM (SELECT array_agg(k) k, array_agg(v) FILTER (WHERE k IS NULL) e"
             + " FROM (SELECT v, CASE WHEN f THEN array_position(d, v)"
             + " WHEN octet_length(v) - octet_length(p) BETWEEN 2 AND 17 AND rtrim(v, '0123456789') = p"
@@ -46,7 +46,8 @@ final class PackedText {
             Nibbles.formatIntegerEncoder("k"),
             formatPlainEncoder(arraySql),
             MAX_DICTIONARY_SIZE,
-            SAMPLE_ROW_COUNT);
+            SAMPLE_ROW_COUNT,
+            Nibbles.formatCodeEncoder("k"));
   }
 
   /** Reads the {@code rowCount} values in {@code bytes} from {@code start} up to {@code end}. */
@@ -58,7 +59,9 @@ final class PackedText {
     if (arrayEnd == end) {
       return ArrayLiterals.decodeElements(bytes, start, rowCount);
     }
-    LongVector codes = new Nibbles(bytes, arrayEnd + 1).readIntegers(rowCount);
+    var nibbles = new Nibbles(bytes, arrayEnd + 2);
+    LongVector codes =
+        bytes[arrayEnd + 1] == 1 ? nibbles.readCodes(rowCount) : nibbles.readIntegers(rowCount);
     int uncodedCount = codes.getNulls().cardinality();
     int entryCount =
         Arrays.stream(codes.getValues()).mapToInt(PackedText::getSubscript).max().orElse(0);

@@ -3,6 +3,7 @@ package io.crosswind.server.source;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.crosswind.planner.cost.StatementParts;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -134,6 +135,7 @@ final class OwnedServer implements AutoCloseable {
 
   private volatile long sessionStartNanos = System.nanoTime();
   private volatile double lastRoundTripSeconds = 0.2;
+  private volatile double windowByteCount;
   private volatile String outageCause = "";
 
   OwnedServer(
@@ -276,6 +278,14 @@ final class OwnedServer implements AutoCloseable {
 
   ServerDisk getDisk() {
     return disk;
+  }
+
+  StatementParts getPath() {
+    return new StatementParts(getRoundTripSeconds(), windowByteCount);
+  }
+
+  void setWindowByteCount(double byteCount) {
+    windowByteCount = byteCount;
   }
 
   double getRoundTripSeconds() {

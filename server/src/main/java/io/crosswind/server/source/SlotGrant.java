@@ -42,11 +42,8 @@ record SlotGrant(
       if (memberCount == 1) {
         slot.markFinished();
       }
-      return new SourceTiming(
-          (double) (System.nanoTime() - requestNanos) / 1e9 - timing.executionSeconds(),
-          timing.executionSeconds(),
-          timing.networkSeconds(),
-          timing.storageSeconds());
+      return timing.withQueueSeconds(
+          (double) (System.nanoTime() - requestNanos) / 1e9 - timing.executionSeconds());
     } catch (QueryException failure) {
       cancellation.throwIfCancelled();
       if (isInOutput.get()) {

@@ -241,6 +241,14 @@ public final class SourceGateway implements AutoCloseable {
     }
   }
 
+  /** Sets what one idle connection from the server carries in a round trip. */
+  public void setWindowByteCount(String serverName, double byteCount) {
+    OwnedServer server = servers.get(serverName);
+    if (server != null) {
+      server.setWindowByteCount(byteCount);
+    }
+  }
+
   @Override
   public synchronized void close() {
     isClosed = true;

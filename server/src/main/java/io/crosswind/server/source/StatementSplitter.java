@@ -1,6 +1,5 @@
 package io.crosswind.server.source;
 
-import com.google.common.hash.Hashing;
 import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.cost.ResultFormat;
 import io.crosswind.planner.cost.StatementParts;
@@ -11,6 +10,7 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.batch.TextColumn;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
@@ -32,6 +32,7 @@ final class StatementSplitter {
   private static final double PART_READ_SECONDS = 0.05;
 
   private static final int MAX_READING_PART_COUNT = 8;
+  private static final int SAMPLED_KEY_COUNT = 256;
 
   private StatementSplitter() {}
 
@@ -45,13 +46,13 @@ final class StatementSplitter {
       SourceStatement statement,
       int maxRangeCount,
       DiskState disk,
-      double roundTripSeconds,
+      StatementParts path,
       IntUnaryOperator partReserver) {
     if (statement.range().equals(ChunkedScan.WHOLE_RANGE)) {
-      return splitPages(statement, maxRangeCount, roundTripSeconds, partReserver);
+      return splitPages(statement, maxRangeCount, path, partReserver);
     }
     if (statement.splittableInput() == Operation.SourceSql.SPLITTABLE_ROWS) {
-      return splitRows(statement, roundTripSeconds, partReserver);
+      return splitRows(statement, path, partReserver);
     }
     if (statement.splittableInput() < 0) {
       return List.of(statement);
@@ -62,15 +63,15 @@ final class StatementSplitter {
         ResultFormat.computeInputByteCount(
             keyInput.types(),
             (double) keys.stream().mapToLong(Batch::getByteCount).sum(),
-            roundTripSeconds);
+            path.roundTripSeconds());
     int partCount =
         partReserver.applyAsInt(
             Math.max(
-                StatementParts.countParts(
-                    keyByteCount, statement.expectedByteCount(), roundTripSeconds),
+                path.countKeyParts(
+                    keyByteCount, statement.expectedByteCount(), statement.columnTypes()),
                 countReadingParts(
                     statement, disk, keys.stream().mapToLong(Batch::rowCount).sum())));
-    if (partCount < 2) {
+    if (partCount < 2 || keys.isEmpty()) {
       return List.of(statement);
     }
     List<SourceStatement> parts = new ArrayList<>();
@@ -87,7 +88,7 @@ final class StatementSplitter {
   private static List<SourceStatement> splitPages(
       SourceStatement statement,
       int maxRangeCount,
-      double roundTripSeconds,
+      StatementParts path,
       IntUnaryOperator partReserver) {
     long pageCount =
         statement.pageReads().stream()
@@ -96,8 +97,7 @@ final class StatementSplitter {
             .findFirst()
             .orElse(0);
     int partCount =
-        countPageParts(
-            statement, 1, Math.min(maxRangeCount, pageCount), roundTripSeconds, partReserver);
+        countPageParts(statement, 1, Math.min(maxRangeCount, pageCount), path, partReserver);
     return partCount < 2
         ? List.of(statement)
         : ChunkedScan.divideRange(0, pageCount, true, partCount).stream()
@@ -110,13 +110,13 @@ final class StatementSplitter {
       SourceStatement scan,
       double scanFraction,
       long maxPartCount,
-      double roundTripSeconds,
+      StatementParts path,
       IntUnaryOperator partReserver) {
     int partCount =
-        StatementParts.countPageParts(
-            scan.estimateSentByteCount(roundTripSeconds),
+        path.countPageParts(
+            scan.estimateSentByteCount(path.roundTripSeconds()),
             scanFraction * scan.expectedByteCount(),
-            roundTripSeconds);
+            scan.columnTypes());
     return partReserver.applyAsInt((int) Math.min(partCount, maxPartCount));
   }
 
@@ -139,7 +139,7 @@ final class StatementSplitter {
    * they pack best. {@code OFFSET 0} keeps the server from evaluating that column any earlier.
    */
   private static List<SourceStatement> splitRows(
-      SourceStatement statement, double roundTripSeconds, IntUnaryOperator partReserver) {
+      SourceStatement statement, StatementParts path, IntUnaryOperator partReserver) {
     if (statement.columnTypes().isEmpty()
         || statement.tables().stream()
             .anyMatch(table -> table.traits().isView() || table.traits().readsForeignTable())) {
@@ -147,11 +147,11 @@ final class StatementSplitter {
     }
     int partCount =
         partReserver.applyAsInt(
-            StatementParts.countRowParts(
-                statement.estimateSentByteCount(roundTripSeconds),
+            path.countRowParts(
+                statement.estimateSentByteCount(path.roundTripSeconds()),
                 statement.expectedByteCount(),
-                statement.expectedCpuSeconds(),
-                roundTripSeconds));
+                statement.columnTypes(),
+                statement.expectedCpuSeconds()));
     if (partCount < 2) {
       return List.of(statement);
     }
@@ -172,25 +172,50 @@ final class StatementSplitter {
         .toList();
   }
 
-  /** Partitions by hash, so that a repeated key cannot match its rows in two parts. */
+  /**
+   * Partitions by ranges of the text, so that a repeated key cannot match its rows in two parts,
+   * and adjacent keys, which pack best and often share pages, stay together.
+   */
   private static List<List<Batch>> partitionKeys(List<Batch> keys, int partCount) {
+    TextColumn column = Batch.concatenateColumn(keys, 0).toText();
+    int rowCount = column.getRowCount();
+    int sampleCount = Math.min(rowCount, SAMPLED_KEY_COUNT);
+    List<Integer> sampledRows =
+        IntStream.range(0, sampleCount)
+            .mapToObj(index -> (int) ((long) index * rowCount / sampleCount))
+            .sorted((left, right) -> compareKeys(column, left, right))
+            .toList();
     List<List<Batch>> parts =
         Stream.<List<Batch>>generate(ArrayList::new).limit(partCount).toList();
     List<BatchBuilder> builders =
         parts.stream().map(part -> new BatchBuilder(1, part::add)).toList();
-    for (Batch batch : keys) {
-      TextColumn column = batch.columns().getFirst();
-      for (int row = 0; row < batch.rowCount(); row++) {
-        int hash =
-            Hashing.murmur3_32_fixed()
-                .hashBytes(column.getBytes(), column.getOffset(row), column.getLength(row))
-                .asInt();
-        BatchBuilder builder = builders.get(Math.floorMod(hash, partCount));
-        builder.copyValue(0, column, row);
-        builder.finishRow();
+    for (int row = 0; row < rowCount; row++) {
+      int index = 0;
+      while (index + 1 < partCount
+          && compareKeys(column, row, sampledRows.get((index + 1) * sampleCount / partCount))
+              >= 0) {
+        index++;
       }
+      builders.get(index).copyValue(0, column, row);
+      builders.get(index).finishRow();
     }
     builders.forEach(BatchBuilder::flush);
     return parts;
+  }
+
+  /** Orders by length first, as integers are. */
+  private static int compareKeys(TextColumn keys, int leftRow, int rightRow) {
+    int length = keys.getLength(leftRow);
+    int leftOffset = keys.getOffset(leftRow);
+    int rightOffset = keys.getOffset(rightRow);
+    return length != keys.getLength(rightRow)
+        ? Integer.compare(length, keys.getLength(rightRow))
+        : Arrays.compareUnsigned(
+            keys.getBytes(),
+            leftOffset,
+            leftOffset + length,
+            keys.getBytes(),
+            rightOffset,
+            rightOffset + length);
   }
 }

@@ -49,15 +49,16 @@ final class RegionPath {
     }
   }
 
-  /** Records a whole result. {@code partCount} connections carried it side by side. */
-  synchronized void recordResult(double byteCount, int partCount, double networkSeconds) {
+  /** Records a result that one connection has carried. */
+  synchronized void recordResult(double byteCount, double networkSeconds) {
     double nowSeconds = MonotonicClock.readSeconds();
     prober.recordUse(nowSeconds);
-    if (nowSeconds - networkSeconds > contentionSeconds) {
-      samplers
-          .values()
-          .forEach(
-              sampler -> sampler.recordResult(nowSeconds, byteCount / partCount, networkSeconds));
+    for (ResultSampler sampler : samplers.values()) {
+      if (nowSeconds - networkSeconds > contentionSeconds) {
+        sampler.recordResult(nowSeconds, byteCount, networkSeconds);
+      } else {
+        sampler.recordWindow(nowSeconds, byteCount, networkSeconds);
+      }
     }
   }
 

@@ -2,8 +2,6 @@ package io.crosswind.server.telemetry;
 
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.LoadState;
-import io.crosswind.planner.cost.ResultFormat;
-import io.crosswind.planner.cost.StatementParts;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.estimation.FirstLinkState;
 import io.crosswind.planner.estimation.LoadEstimator;
@@ -52,11 +50,15 @@ final class ServerMonitor {
       site.markMergeable(
           tracked, List.of(sql.keyedScan().scanSql(), sql.keyedScan().columnTypes()));
     }
-    int partCount = StatementParts.countParts(stage, 0, path.getState(server).roundTripSeconds());
     return new StageTracker() {
       @Override
       public double recordProgress(StageProgress progress) {
-        return recordStageProgress(stage, tracked, partCount, progress);
+        return recordStageProgress(stage, tracked, progress);
+      }
+
+      @Override
+      public void recordTransfer(long byteCount, double networkSeconds) {
+        path.recordResult((double) byteCount, networkSeconds);
       }
 
       @Override
@@ -76,7 +78,7 @@ final class ServerMonitor {
   }
 
   private double recordStageProgress(
-      Stage stage, SiteMonitor.TrackedStage tracked, int partCount, StageProgress progress) {
+      Stage stage, SiteMonitor.TrackedStage tracked, StageProgress progress) {
 
     double attainedSeconds;
     boolean isMerged;
@@ -96,13 +98,6 @@ final class ServerMonitor {
             path.getState(server),
             readLoad());
       }
-      path.recordResult(
-          ResultFormat.computeByteCount(
-              (double) progress.rowCount(),
-              (double) progress.byteCount(),
-              path.getState(server).roundTripSeconds()),
-          partCount,
-          progress.networkSeconds());
     }
     return attainedSeconds;
   }
@@ -146,6 +141,7 @@ final class ServerMonitor {
       slotLimit = site.getLoad().chooseSlotLimit(nowSeconds);
     }
     gateway.setSlotLimit(server, slotLimit);
+    gateway.setWindowByteCount(server, path.getState(server).getWindowByteCount());
   }
 
   synchronized Report createReport(ServerActivity activity, double maxLagSeconds, boolean isLive) {

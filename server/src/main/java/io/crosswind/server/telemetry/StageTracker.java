@@ -10,6 +10,9 @@ public interface StageTracker {
    */
   double recordProgress(StageProgress progress);
 
+  /** Records that one connection to the stage's server has received {@code byteCount} bytes. */
+  default void recordTransfer(long byteCount, double networkSeconds) {}
+
   /** Notes that the stage shares one statement with others, so that its time is not its own. */
   default void markMerged(int memberCount) {}
 

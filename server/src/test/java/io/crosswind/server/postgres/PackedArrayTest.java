@@ -102,7 +102,7 @@ class PackedArrayTest {
           """);
       ArrayArguments arguments =
           createArguments(readValues(connection, "n + 10000"), "integer", true);
-      List<Command> commands = new ArrayList<>(arguments.createDecoders());
+      List<Command> commands = new ArrayList<>(arguments.createDecoders(_ -> {}));
       commands.add(
           arguments.bindValues(
               Command.of("SELECT FROM pg_class WHERE relpages = ANY ($1::int[])"), ""));
@@ -141,7 +141,7 @@ class PackedArrayTest {
 
   private static List<List<String>> executeSelect(
       PostgresConnection connection, String sql, ArrayArguments arguments) {
-    List<Command> commands = new ArrayList<>(arguments.createDecoders());
+    List<Command> commands = new ArrayList<>(arguments.createDecoders(_ -> {}));
     commands.add(arguments.bindValues(Command.of(sql), ""));
     return TestBatches.listRows(connection.executePipeline(commands).getLast().batches());
   }

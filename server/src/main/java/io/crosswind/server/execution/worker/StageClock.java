@@ -103,6 +103,7 @@ final class StageClock implements StatementListener {
     nanosByState.merge(State.QUEUED, waitNanos, Long::sum);
     networkSeconds = timing.networkSeconds();
     storageSeconds = timing.storageSeconds();
+    tracker.recordTransfer(timing.transfer().byteCount(), timing.transfer().seconds());
   }
 
   synchronized long getReadyNanos() {

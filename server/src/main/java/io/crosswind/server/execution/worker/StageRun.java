@@ -303,6 +303,7 @@ final class StageRun {
                 context.timeoutMillis())
             .withPages(stage.work().expected().pageReads(), sql.chunking())
             .withColumnTypes(stage.columnTypes())
+            .withExpectedRowCount(stage.work().expected().rowCount())
             .withProofs(proofs)
             .withKeyedScan(sql.keyedScan())
             .withRepeatable(sql.isRepeatable());

@@ -1,6 +1,8 @@
 package io.crosswind.server.source.postgresql;
 
 import com.google.common.collect.Maps;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -76,6 +78,11 @@ final class PostgresSession implements ServerSession {
   private final SpoolFactory spoolFactory;
   private final LoginState loginState;
   private final Map<TableName, TableAccess> accessByTable = new ConcurrentHashMap<>();
+
+  /** The tables and column types of results that have lately exceeded a single batch. */
+  private final Cache<List<?>, Boolean> overflowedShapes =
+      Caffeine.newBuilder().maximumSize(1_000).expireAfterWrite(Duration.ofMinutes(10)).build();
+
   private volatile double roundTripSeconds;
 
   private PostgresSession(
@@ -474,6 +481,16 @@ final class PostgresSession implements ServerSession {
 
   TableCheck createTableCheck(List<TableVersion> tables, boolean isResultSmall) {
     return new TableCheck(tables, accessByTable, isResultSmall);
+  }
+
+  void recordOverflow(SourceStatement statement) {
+    overflowedShapes.put(List.of(statement.tables(), statement.columnTypes()), true);
+  }
+
+  boolean hasOverflowed(SourceStatement statement) {
+    return overflowedShapes
+        .asMap()
+        .containsKey(List.of(statement.tables(), statement.columnTypes()));
   }
 
   /** A foreign table behind a function is known only once a statement has read it. */

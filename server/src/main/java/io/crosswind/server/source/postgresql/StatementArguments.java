@@ -25,7 +25,7 @@ final class StatementArguments {
     boolean canPack =
         allowsPacking
             && !session.isPooled()
-            && ResultFormat.canHoldResult(statement.expectedByteCount())
+            && (statement.isChunk() || ResultFormat.canHoldResult(statement.expectedByteCount()))
             && statement.tables().stream().noneMatch(table -> table.traits().isView());
     var arguments = new ArrayArguments();
     for (SourceStatement.Input input : statement.inputs()) {

@@ -100,12 +100,7 @@ final class StatementHedge {
                 },
                 token);
         if (tryWin()) {
-          result.complete(
-              new SourceTiming(
-                  timing.queueSeconds() + delaySeconds,
-                  timing.executionSeconds(),
-                  timing.networkSeconds(),
-                  timing.storageSeconds()));
+          result.complete(timing.withQueueSeconds(timing.queueSeconds() + delaySeconds));
         }
       } catch (RuntimeException | Error failure) {
         // A hedge that fails before its first row changes nothing.

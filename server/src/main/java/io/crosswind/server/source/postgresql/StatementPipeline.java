@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +61,7 @@ final class StatementPipeline implements AutoCloseable {
   private final PostgresSession session;
   private final SourceStatement statement;
   private final ArrayArguments arguments;
-  private final boolean allowsPacking;
+  private final Packing packing;
   private final @Nullable Export export;
   private final CancellationToken cancellation;
   private final Consumer<SnapshotReport> reportListener;
@@ -75,6 +74,7 @@ final class StatementPipeline implements AutoCloseable {
 
   private @Nullable CompletableFuture<CommandResult> earlyResult;
   private boolean isPacked;
+  private boolean hasOverflowed;
   private boolean hasReceivedRows;
   private boolean hasOutputFailed;
   private boolean hasSnapshot;
@@ -82,12 +82,19 @@ final class StatementPipeline implements AutoCloseable {
   private double settingsClockSeconds;
   private double parseSeconds;
 
+  /** The most compact form of the result that an attempt may use. */
+  enum Packing {
+    SINGLE_BATCH,
+    BATCHES,
+    NONE
+  }
+
   /** {@code arguments} holds the encoded inputs and range of {@code statement}. */
   StatementPipeline(
       PostgresSession session,
       SourceStatement statement,
       ArrayArguments arguments,
-      boolean allowsPacking,
+      Packing packing,
       @Nullable Export export,
       CancellationToken cancellation,
       Consumer<SnapshotReport> reportListener,
@@ -99,7 +106,7 @@ final class StatementPipeline implements AutoCloseable {
             !statement.isChunk() && statement.expectedByteCount() <= MAX_SMALL_RESULT_BYTE_COUNT);
     this.statement = statement;
     this.arguments = arguments;
-    this.allowsPacking = allowsPacking;
+    this.packing = packing;
     this.export = export;
     this.cancellation = cancellation;
     this.reportListener = reportListener;
@@ -169,7 +176,7 @@ final class StatementPipeline implements AutoCloseable {
     output.close();
   }
 
-  /** Returns the statement's duration on the server's clock. */
+  /** Returns the time of the statement and of expanding its arguments, on the server's clock. */
   double getServerSeconds() {
     return serverSeconds;
   }
@@ -200,6 +207,11 @@ final class StatementPipeline implements AutoCloseable {
             || sqlState.equals(SqlState.DISK_FULL));
   }
 
+  /** Returns whether the result was too large for a single batch, so that no row has arrived. */
+  boolean hasOverflowed() {
+    return hasOverflowed;
+  }
+
   private void executeCommands(WorkerLease worker, List<Command> commands) {
     try {
       worker.executePipeline(commands);
@@ -212,6 +224,10 @@ final class StatementPipeline implements AutoCloseable {
       throw failure;
     }
     tableCheck.throwIfFailed();
+    if (hasOverflowed) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "the result exceeds the limits of a single batch");
+    }
   }
 
   /**
@@ -259,7 +275,7 @@ final class StatementPipeline implements AutoCloseable {
   private List<Command> createStatementCommands(Consumer<Batch> batchConsumer) {
     List<Command> commands = new ArrayList<>(tableCheck.createCommandsBefore());
     statement.proofs().forEach(proof -> commands.add(tableCheck.createProofCommand(proof)));
-    commands.addAll(arguments.createDecoders());
+    commands.addAll(arguments.createDecoders(seconds -> serverSeconds += seconds));
     Map<String, String> settings = new HashMap<>(statement.settings().toStageParameters());
     if (statement.tables().stream().anyMatch(table -> table.traits().isView())) {
       // A function could catch the error of lock_timeout, so the StatementMonitor ends the wait.
@@ -285,7 +301,7 @@ final class StatementPipeline implements AutoCloseable {
         Command.of(DURATION_SQL)
             .withCaching()
             .withResultListener(result -> {
-              serverSeconds = result.getFirstRow().getDouble(0);
+              serverSeconds += result.getFirstRow().getDouble(0);
               parseSeconds = Math.max(0, result.getFirstRow().getDouble(1) - settingsClockSeconds);
             }));
     commands.addAll(tableCheck.createCommandsAfter());
@@ -297,26 +313,33 @@ final class StatementPipeline implements AutoCloseable {
    */
   private Command createSelect(Consumer<Batch> batchConsumer) {
     String comment = statement.formatComment();
+    // Many keys may match many rows, whatever the plan has expected.
+    double byteCount = Math.max(statement.expectedByteCount(), statement.countInputBytes());
     boolean shouldPack =
-        allowsPacking
-            && ResultFormat.isPacked(
-                statement.expectedByteCount(), statement.isChunk(), session.getRoundTripSeconds())
+        packing != Packing.NONE
+            && ResultFormat.isPacked(byteCount, statement.isChunk(), session.getRoundTripSeconds())
             && statement.tables().stream().noneMatch(table -> table.traits().isView());
-    Optional<PackedRows> format =
+    PackedRows format =
         shouldPack
             ? PackedRows.findFormat(statement.columnTypes(), statement.settings())
                 .map(each ->
-                    ResultFormat.isTextCoded(statement.expectedByteCount(), statement.isChunk())
+                    ResultFormat.isTextCoded(byteCount, statement.isChunk())
                         ? each
                         : each.withPlainText())
-            : Optional.empty();
-    isPacked = format.isPresent();
-    return isPacked
-        ? format.get().createCommand(comment, statement.sql(), batchConsumer)
-        : Command.of(comment + statement.sql())
-            .withBinaryColumns(
-                RowReader.selectBinaryColumns(statement.columnTypes(), statement.settings()))
-            .withOutput(batchConsumer);
+                .orElse(null)
+            : null;
+    isPacked = format != null;
+    if (format == null) {
+      return Command.of(comment + statement.sql())
+          .withBinaryColumns(
+              RowReader.selectBinaryColumns(statement.columnTypes(), statement.settings()))
+          .withOutput(batchConsumer);
+    }
+    return packing == Packing.SINGLE_BATCH
+            && format.fitsSingleBatch(statement.expectedRowCount(), statement.expectedByteCount())
+        ? format.createSingleBatchCommand(
+            comment, statement.sql(), batchConsumer, () -> hasOverflowed = true)
+        : format.createCommand(comment, statement.sql(), batchConsumer);
   }
 
   private String formatTimeout() {

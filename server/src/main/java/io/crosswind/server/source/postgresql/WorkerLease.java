@@ -43,7 +43,7 @@ final class WorkerLease implements AutoCloseable {
 
   private @Nullable QueryError abortReason;
   private boolean isClosed;
-  private final long startByteCount;
+  private volatile long startByteCount;
   private volatile StatementListener listener = () -> {};
   private int sampleCount;
   private int blockedSampleCount;
@@ -70,8 +70,12 @@ final class WorkerLease implements AutoCloseable {
 
   /** Returns whether the lease is open and has received more than one TCP window. */
   synchronized boolean isReceivingRows() {
-    return !isClosed
-        && worker.connection.getReceivedByteCount() - startByteCount > MIN_RESULT_BYTE_COUNT;
+    return !isClosed && getReceivedByteCount() > MIN_RESULT_BYTE_COUNT;
+  }
+
+  /** Returns the bytes that the worker has received in the statement's turn. */
+  long getReceivedByteCount() {
+    return worker.connection.getReceivedByteCount() - startByteCount;
   }
 
   void executePipeline(List<Command> commands) {
@@ -191,6 +195,8 @@ final class WorkerLease implements AutoCloseable {
   }
 
   private void startTurn() {
-    turnStartNanos.complete(System.nanoTime());
+    if (turnStartNanos.complete(System.nanoTime())) {
+      startByteCount = worker.connection.getReceivedByteCount();
+    }
   }
 }
