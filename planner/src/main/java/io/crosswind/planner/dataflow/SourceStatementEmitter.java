@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,15 +69,17 @@ final class SourceStatementEmitter {
             .orElse(null);
     int parameterCount = columnCounts.stream().mapToInt(Integer::intValue).sum();
     Variable address = chunked == null ? null : StatementDivider.createAddress(allocator);
-    Relation ranged =
-        chunked == null || address == null
-            ? relation
-            : StatementDivider.addPageRange(
-                relation,
-                chunked.scan(),
-                "$" + (parameterCount + 1),
-                "$" + (parameterCount + 2),
-                address);
+    UnaryOperator<Relation> rangeAdder =
+        whole ->
+            chunked == null || address == null
+                ? whole
+                : StatementDivider.addPageRange(
+                    whole,
+                    chunked.scan(),
+                    "$" + (parameterCount + 1),
+                    "$" + (parameterCount + 2),
+                    address);
+    Relation ranged = rangeAdder.apply(relation);
     int splittableInput =
         StatementDivider.findSplittableInput(fragment, task)
             .map(fragment.fragmentInputs()::indexOf)
@@ -85,6 +88,7 @@ final class SourceStatementEmitter {
                     ? Operation.SourceSql.SPLITTABLE_ROWS
                     : -1);
     KeyedScanPrinter keyedScans = KeyedScanPrinter.createPrinter(fragment, relation, columnCounts);
+    DenseKeyPrinter denseKeys = DenseKeyPrinter.createPrinter(fragment, relation, fragmentInputs);
     boolean isRepeatable =
         !Relations.isVolatile(relation) && scans.stream().allMatch(scan -> scan.sample() == null);
     return site -> {
@@ -116,6 +120,21 @@ final class SourceStatementEmitter {
                       .findFirst()
                       .orElse(splittableInput))
               .withRepeatable(isRepeatable);
+      // The statements for the partitions of a parent have another text, and need all the keys.
+      if (denseKeys != null && (chunking == null || chunking.partitionSql() == null)) {
+        statement =
+            statement.withDenseKeyRead(
+                denseKeys.printRead(
+                    dialect,
+                    sql,
+                    stageWork.listTables(denseKeys.getScan(), source),
+                    marked ->
+                        dialect.printSourceSql(
+                                chunking == null ? marked : rangeAdder.apply(marked),
+                                source,
+                                columnCounts)
+                            + salt));
+      }
       if (keyedScans != null) {
         statement =
             statement.withKeyedScan(

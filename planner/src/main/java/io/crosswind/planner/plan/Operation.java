@@ -41,6 +41,7 @@ public sealed interface Operation {
    * @param keyedScan null unless the statement can share its scan with others
    * @param isRepeatable whether it has nothing volatile, so that one run in a snapshot may serve
    *     equal statements of other queries
+   * @param denseKeyRead null unless ranges may replace the keys of an input
    */
   record SourceSql(
       String sql,
@@ -48,7 +49,8 @@ public sealed interface Operation {
       int splittableInput,
       @Nullable Chunking chunking,
       @Nullable KeyedScan keyedScan,
-      boolean isRepeatable)
+      boolean isRepeatable,
+      @Nullable DenseKeyRead denseKeyRead)
       implements Operation {
     /**
      * Marks a statement that yields the same unordered rows each time that it runs in a snapshot.
@@ -56,7 +58,7 @@ public sealed interface Operation {
     public static final int SPLITTABLE_ROWS = -2;
 
     public SourceSql(String sql, List<TableName> tables, int splittableInput) {
-      this(sql, tables, splittableInput, null, null, false);
+      this(sql, tables, splittableInput, null, null, false, null);
     }
 
     public SourceSql(String sql, List<TableName> tables) {
@@ -64,18 +66,28 @@ public sealed interface Operation {
     }
 
     public SourceSql withChunking(Chunking newChunking) {
-      return new SourceSql(sql, tables, -1, newChunking, keyedScan, isRepeatable);
+      return new SourceSql(sql, tables, -1, newChunking, keyedScan, isRepeatable, denseKeyRead);
     }
 
     public SourceSql withKeyedScan(@Nullable KeyedScan newKeyedScan) {
-      return new SourceSql(sql, tables, splittableInput, chunking, newKeyedScan, isRepeatable);
+      return new SourceSql(
+          sql, tables, splittableInput, chunking, newKeyedScan, isRepeatable, denseKeyRead);
     }
 
     public SourceSql withRepeatable(boolean isNowRepeatable) {
-      return new SourceSql(sql, tables, splittableInput, chunking, keyedScan, isNowRepeatable);
+      return new SourceSql(
+          sql, tables, splittableInput, chunking, keyedScan, isNowRepeatable, denseKeyRead);
     }
 
-    /** Omits {@code keyedScan}, which depends on estimates, from the ID of the stage. */
+    public SourceSql withDenseKeyRead(@Nullable DenseKeyRead newRead) {
+      return new SourceSql(
+          sql, tables, splittableInput, chunking, keyedScan, isRepeatable, newRead);
+    }
+
+    /**
+     * Omits {@code keyedScan} and {@code denseKeyRead}, which depend on estimates, from the ID of
+     * the stage.
+     */
     @Override
     public String toString() {
       return "SourceSql[" + sql + ", " + tables + ", " + splittableInput + ", " + chunking + "]";

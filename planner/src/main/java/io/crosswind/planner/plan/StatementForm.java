@@ -108,7 +108,8 @@ public enum StatementForm {
                         List.of(),
                         chunking.partitionSql()),
                 null,
-                statement.isRepeatable()))
+                statement.isRepeatable(),
+                null))
         .withWork(
             new WorkEstimate(
                 planned.work().logicalKey(),

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.crosswind.planner.cost.LinkState;
+import io.crosswind.planner.cost.StatementParts;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -33,6 +35,24 @@ class ResultSamplerTest {
       sampler.recordResult(nowSeconds++, 40_000, 1.05 * ROUND_TRIP_SECONDS);
     }
     assertThat(getState().predictSeconds(40_000)).isCloseTo(0.05, within(0.01));
+  }
+
+  @Test
+  void keepsAWindowUntilResultsAreLate() {
+    for (int index = 0; index < 5; index++) {
+      sampler.recordWindow(nowSeconds++, 90_000, 1.3 * ROUND_TRIP_SECONDS);
+    }
+    for (int index = 0; index < 5; index++) {
+      sampler.recordWindow(nowSeconds++, 20_000, 1.1 * ROUND_TRIP_SECONDS);
+    }
+    assertThat(StatementParts.ofPath(getState()).countRowParts(0, 400_000, List.of(), 0.01))
+        .isEqualTo(1);
+
+    for (int index = 0; index < 3; index++) {
+      sampler.recordWindow(nowSeconds++, 160_000, 4 * ROUND_TRIP_SECONDS);
+    }
+    assertThat(StatementParts.ofPath(getState()).countRowParts(0, 400_000, List.of(), 0.01))
+        .isEqualTo(8);
   }
 
   @Test

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * each number with the one before, at two digits a byte. A dense set takes a bitmap instead. See
  * journal/source-packed-keys.md.
  */
+@SuppressWarnings("InlineFormatString")
 public final class PackedArray {
   /** More digits might not fit a {@code bigint}. */
   private static final int MAX_DIGIT_COUNT = 18;

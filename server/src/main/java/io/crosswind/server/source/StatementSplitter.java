@@ -57,13 +57,19 @@ final class StatementSplitter {
     if (statement.splittableInput() < 0) {
       return List.of(statement);
     }
+    SourceStatement dense = DenseKeys.replaceDenseKeys(statement);
     SourceStatement.Input keyInput = statement.inputs().get(statement.splittableInput());
     List<Batch> keys = keyInput.batches();
     double keyByteCount =
-        ResultFormat.computeInputByteCount(
-            keyInput.types(),
-            (double) keys.stream().mapToLong(Batch::getByteCount).sum(),
-            path.roundTripSeconds());
+        dense.sql().length()
+            - statement.sql().length()
+            + ResultFormat.computeInputByteCount(
+                keyInput.types(),
+                (double)
+                    dense.inputs().get(statement.splittableInput()).batches().stream()
+                        .mapToLong(Batch::getByteCount)
+                        .sum(),
+                path.roundTripSeconds());
     int partCount =
         partReserver.applyAsInt(
             Math.max(
@@ -72,14 +78,14 @@ final class StatementSplitter {
                 countReadingParts(
                     statement, disk, keys.stream().mapToLong(Batch::rowCount).sum())));
     if (partCount < 2 || keys.isEmpty()) {
-      return List.of(statement);
+      return List.of(dense);
     }
     List<SourceStatement> parts = new ArrayList<>();
     for (List<Batch> partKeys :
         partitionKeys(keys, partCount).stream().filter(part -> !part.isEmpty()).toList()) {
       List<SourceStatement.Input> inputs = new ArrayList<>(statement.inputs());
       inputs.set(statement.splittableInput(), keyInput.withBatches(partKeys));
-      parts.add(statement.createPart(inputs, partCount));
+      parts.add(DenseKeys.replaceDenseKeys(statement.createPart(inputs, partCount)));
     }
     return parts.isEmpty() ? List.of(statement) : parts;
   }

@@ -1,9 +1,11 @@
 package io.crosswind.server.planning;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.plan.DenseKeyRead;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
@@ -80,6 +82,25 @@ class PlanChoiceTest {
             .formatted(branch.formatted(1), branch.formatted(900));
 
     assertThat(listStatements(createPlan(sql))).noneMatch(each -> each.sql().contains("[])[1]"));
+  }
+
+  @Test
+  void offersToReadDenseKeysAsRangesUnlessAnotherConditionCanFail() {
+    String sql =
+        "SELECT r.total FROM users u JOIN receipts r ON r.serial_id = u.team WHERE u.tier = 'a' AND %s";
+
+    assertThat(listStatements(createPlan(sql.formatted("r.total > 5"))))
+        .filteredOn(each -> each.denseKeyRead() != null)
+        .singleElement()
+        .satisfies(statement -> {
+          DenseKeyRead read = requireNonNull(statement.denseKeyRead());
+          assertThat((read.prefixSql() + read.matchSql() + read.suffixSql()).replaceAll("[()]", ""))
+              .isEqualTo(statement.sql().replaceAll("[()]", ""));
+          assertThat(read.columnSql()).contains("serial_id");
+          assertThat(read.maxSpanPerKey()).isBetween(2.0, 5.0);
+        });
+    assertThat(listStatements(createPlan(sql.formatted("9 / r.total > 5"))))
+        .allMatch(each -> each.denseKeyRead() == null);
   }
 
   @Test

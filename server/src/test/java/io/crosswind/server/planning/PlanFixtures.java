@@ -97,6 +97,11 @@ final class PlanFixtures {
                 shops,
                 50_000_000,
                 "key bigint 50000000, shop text 1, visitor integer 1000000, page integer 9, day_id integer 3, zone_id integer 3, entry_id bigint 50000000, hash_id bigint 50000000"),
+            createTable(
+                "receipts",
+                List.of("billing"),
+                1_000_000,
+                "serial_id integer 1000000, total integer 9000"),
             createTable("tariffs", List.of("crm"), 1_000_000, "code_id numeric(10,2) 1000000"),
             createTable(
                 "bills",
@@ -117,8 +122,8 @@ final class PlanFixtures {
 
   /**
    * Each column is "name type distinct_count". Columns whose name ends in "id" are indexed, "key"
-   * is the primary key of a heap table, "day_id" and "entry_id" are in the order of the pages, and
-   * "body" is wide.
+   * is the primary key of a heap table, "day_id", "entry_id" and "serial_id" are in the order of
+   * the pages, "serial_id" has a histogram, and "body" is wide.
    */
   private static LogicalTable createTable(
       String name, List<String> sources, int rowCount, String definitions) {
@@ -136,8 +141,8 @@ final class PlanFixtures {
               TEXT_WIDTHS.getOrDefault(parts.get(0), 6),
               List.of(),
               List.of(),
-              List.of(),
-              Set.of("day_id", "entry_id").contains(parts.get(0)) ? 1 : 0));
+              parts.get(0).equals("serial_id") ? List.of("1", parts.get(2)) : List.of(),
+              Set.of("day_id", "entry_id", "serial_id").contains(parts.get(0)) ? 1 : 0));
       if (parts.get(0).endsWith("id")) {
         indexes.add(new SourceTable.Index(List.of(parts.get(0)), false));
       }

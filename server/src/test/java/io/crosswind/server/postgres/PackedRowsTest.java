@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,7 +30,8 @@ class PackedRowsTest {
           Map.entry("numeric", "{NaN,1.50,-0.001,1e60,Infinity}"),
           Map.entry("real", "{NaN,-0,1.1e-40,-Infinity}"),
           Map.entry("double precision", "{NaN,-0,0.1,1.7976931348623157e308}"),
-          Map.entry("date", "{infinity,\"0044-03-15 BC\",2026-01-01}"),
+          Map.entry(
+              "date", "{infinity,-infinity,\"0044-03-15 BC\",2026-01-01,2023-04-07,2080-01-01}"),
           Map.entry("timestamp without time zone", "{-infinity,\"2026-01-01 01:02:03.000004\"}"),
           Map.entry("timestamp with time zone", "{infinity,\"1800-01-01 00:00+05\"}"),
           Map.entry("interval", "{\"-1 year 2 days 00:00:00.5\",\"178000000 years\"}"),
@@ -77,6 +79,7 @@ class PackedRowsTest {
     SessionSettings settings = SessionSettings.createDefault(timeZone);
     List<Batch> expected = new ArrayList<>();
     List<Batch> unpacked = new ArrayList<>();
+    List<Batch> singleBatch = new ArrayList<>();
 
     try (PostgresConnection connection = server.openConnection("postgres")) {
       // The aggregation spills, and would sort if it could.
@@ -88,13 +91,75 @@ class PackedRowsTest {
               Command.of(sql).withOutput(expected::add),
               PackedRows.findFormat(valueTypes, settings)
                   .orElseThrow()
-                  .createCommand("", sql, unpacked::add)),
+                  .createCommand("", sql, unpacked::add),
+              PackedRows.findFormat(valueTypes, settings)
+                  .orElseThrow()
+                  .createSingleBatchCommand("", sql, singleBatch::add, () -> {})),
           new CancellationToken());
     }
 
     assertThat(TestBatches.listRows(unpacked))
         .hasSize(rowCount)
-        .isEqualTo(TestBatches.listRows(expected));
+        .isEqualTo(TestBatches.listRows(expected))
+        .isEqualTo(TestBatches.listRows(singleBatch));
+  }
+
+  /** The differences span over a century, with each number of fractional digits. */
+  @ParameterizedTest
+  @CsvSource({"timestamp without time zone", "timestamp with time zone"})
+  void returnsEachMicrosecond(String type) {
+    String sql =
+        """
+        SELECT CASE n %% 50 WHEN 0 THEN NULL WHEN 1 THEN '294276-12-31 23:59:59.999999' WHEN 2 THEN '4713-01-01 BC'
+          ELSE '2030-01-01'::%s + hashint4(n) * interval '1 s' + round(hashint4(-n) %% 1000000, -(n / 100 %% 7)) * interval '1 us' END
+        FROM generate_series(1, 50000) n\
+        """
+            .formatted(type);
+    List<Batch> unpacked = new ArrayList<>();
+    try (PostgresConnection connection = server.openConnection("postgres")) {
+      connection.executeScript("SET timezone = 'UTC'");
+      connection.executePipeline(List.of(createFormat(type).createCommand("", sql, unpacked::add)));
+
+      assertThat(TestBatches.listRows(unpacked))
+          .isEqualTo(TestBatches.listRows(connection.execute(sql).batches()));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          bigint  ~ n                              ~ 400000 ~ false
+          bigint  ~ n                              ~ 400001 ~ true
+          text    ~ repeat('x', n)                 ~ 256    ~ false
+          text    ~ repeat('x', n)                 ~ 257    ~ true
+          text    ~ repeat('x', 200)               ~ 30000  ~ true
+          numeric ~ repeat('1', 100 * n)::numeric  ~ 10     ~ true
+          """)
+  void returnsAllRowsOfASingleBatchOrNone(
+      String type, String expression, int rowCount, boolean isOverflow) {
+    String sql = "SELECT %s FROM generate_series(1, %d) n".formatted(expression, rowCount);
+    List<Batch> unpacked = new ArrayList<>();
+    var hasOverflowed = new AtomicBoolean();
+    try (PostgresConnection connection = server.openConnection("postgres")) {
+      connection.executePipeline(
+          List.of(
+              createFormat(type)
+                  .createSingleBatchCommand(
+                      "", sql, unpacked::add, () -> hasOverflowed.set(true))));
+    }
+
+    assertThat(hasOverflowed.get()).isEqualTo(isOverflow);
+    assertThat(unpacked.stream().mapToInt(Batch::rowCount).sum())
+        .isEqualTo(isOverflow ? 0 : rowCount);
+    assertThat(unpacked).allMatch(batch -> batch.rowCount() <= 16_384);
+  }
+
+  private static PackedRows createFormat(String type) {
+    return PackedRows.findFormat(List.of(ValueType.of(type)), SessionSettings.createDefault("UTC"))
+        .orElseThrow();
   }
 
   /** The first values of a batch suggest a code that later ones do not fit. */
@@ -146,7 +211,8 @@ class PackedRowsTest {
           text    ~ 'WO-' || 9e10::int8 + 5 * n                         ~ 1.6
           text    ~ (ARRAY['delivered', 'in transit', NULL])[1 + n % 3] ~ 1.2
           numeric ~ round(n / 100.0, 2)                                 ~ 3.6
-          date    ~ date '2026-01-01' + n                               ~ 4.1
+          date    ~ date '2026-01-01' + n / 9                           ~ 1.1
+          timestamp without time zone ~ timestamp '2026-01-01' + n * interval '71 s' ~ 1.6
           """)
   void sendsFewBytesForEachValue(String type, String expression, double maxByteCount) {
     try (PostgresConnection connection = server.openConnection("postgres")) {

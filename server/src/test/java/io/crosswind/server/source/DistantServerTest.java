@@ -14,6 +14,9 @@ import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.BatchBuilder;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.TestPostgres;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -156,6 +159,34 @@ class DistantServerTest {
       assertThat(executeStatement(lease, statement, new CancellationToken()))
           .hasSize(ROW_COUNT / 3)
           .doesNotHaveDuplicates();
+    }
+  }
+
+  /** The first run overflows a single batch, and the session remembers that. */
+  @Test
+  void repeatsOnlyTheFirstStatementWithALongValue() {
+    SourceStatement statement =
+        createStatement(
+                "SELECT CASE WHEN a = 7 THEN repeat('x', 999) ELSE a::text END FROM public.t WHERE a <= 2000",
+                gateway.readVersion("t"),
+                List.of(),
+                0.1,
+                10_000)
+            .withExpectedRowCount(2_000)
+            .withRepeatable(true);
+    var registry = new SimpleMeterRegistry();
+    Metrics.addRegistry(registry);
+    try {
+      for (int run = 0; run < 2; run++) {
+        assertThat(executeAlone(statement)).hasSize(2_000).contains(List.of("x".repeat(999)));
+        assertThat(
+                registry.find("crosswind.source.statement.retries").counters().stream()
+                    .mapToDouble(Counter::count)
+                    .sum())
+            .isEqualTo(1);
+      }
+    } finally {
+      Metrics.removeRegistry(registry);
     }
   }
 

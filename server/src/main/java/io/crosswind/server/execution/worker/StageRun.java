@@ -304,6 +304,7 @@ final class StageRun {
             .withPages(stage.work().expected().pageReads(), sql.chunking())
             .withColumnTypes(stage.columnTypes())
             .withExpectedRowCount(stage.work().expected().rowCount())
+            .withDenseKeyRead(sql.denseKeyRead())
             .withProofs(proofs)
             .withKeyedScan(sql.keyedScan())
             .withRepeatable(sql.isRepeatable());

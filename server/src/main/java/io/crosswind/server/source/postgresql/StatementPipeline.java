@@ -314,7 +314,8 @@ final class StatementPipeline implements AutoCloseable {
   private Command createSelect(Consumer<Batch> batchConsumer) {
     String comment = statement.formatComment();
     // Many keys may match many rows, whatever the plan has expected.
-    double byteCount = Math.max(statement.expectedByteCount(), statement.countInputBytes());
+    double byteCount =
+        Math.max(statement.expectedByteCount(), (double) statement.countInputBytes());
     boolean shouldPack =
         packing != Packing.NONE
             && ResultFormat.isPacked(byteCount, statement.isChunk(), session.getRoundTripSeconds())
