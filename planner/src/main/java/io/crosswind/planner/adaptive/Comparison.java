@@ -44,6 +44,9 @@ record Comparison(
   /** The chance that the conditions change back, so that the abandoned work is missed. */
   private static final double REVERSAL_PROBABILITY = 0.15;
 
+  /** About half of the time to send one key to a source and to look it up there. */
+  private static final double KEY_RISK_SECONDS = 3e-6;
+
   static Comparison comparePlans(
       Plan running,
       Prediction remainder,
@@ -83,7 +86,8 @@ record Comparison(
         REPORT_AGE_SECONDS
             + (1 + switchCount) * MODEL_ERROR_FRACTION * remainder.seconds()
             + Math.max(0, getSpread(prediction) - getSpread(remainder)) / 2
-            + 2 * overrunSeconds;
+            + 2 * overrunSeconds
+            + computeKeyRiskSeconds(running, candidate);
     return new Comparison(
         candidate,
         prediction,
@@ -150,6 +154,32 @@ record Comparison(
       }
     }
     return streams;
+  }
+
+  /**
+   * Returns what a new statement may take beyond its estimate, because the distinct values of its
+   * keys are never observed: there may be one for each row.
+   */
+  private static double computeKeyRiskSeconds(Plan running, Plan candidate) {
+    Set<Long> runningKeys =
+        running.stages().stream().map(each -> each.work().logicalKey()).collect(Collectors.toSet());
+    Map<Long, Double> rowCounts = new HashMap<>();
+    double riskSeconds = 0;
+    for (Stage stage : candidate.stages()) {
+      rowCounts.put(stage.id(), stage.work().expected().rowCount());
+      if (stage.site() instanceof Site.Server && !runningKeys.contains(stage.work().logicalKey())) {
+        double rowCount =
+            stage.inputs().stream()
+                .flatMap(input -> input.producerIds().stream())
+                .distinct()
+                .mapToDouble(id -> rowCounts.getOrDefault(id, 0.0))
+                .sum();
+        riskSeconds =
+            Math.max(
+                riskSeconds, KEY_RISK_SECONDS * rowCount - stage.work().expected().cpuSeconds());
+      }
+    }
+    return riskSeconds;
   }
 
   private static double getSpread(Prediction prediction) {

@@ -28,6 +28,15 @@ public record FormRace(Plan running, Overrun overrun, Plan rival, Prediction pre
     return overrun.stage().site();
   }
 
+  /** The first partition to overrun may well be the first to finish. */
+  @Override
+  public List<Site> listAwaitedSites() {
+    return running.stages().stream()
+        .filter(stage -> stage.work().logicalKey() == overrun.stage().work().logicalKey())
+        .map(Stage::site)
+        .toList();
+  }
+
   @Override
   public String reason() {
     return String.format(

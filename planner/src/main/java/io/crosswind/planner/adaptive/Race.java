@@ -5,6 +5,7 @@ import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
+import java.util.List;
 
 /** A plan that runs beside the current one, until {@link #judgeRace} has a winner. */
 public sealed interface Race permits Hedge, FormRace {
@@ -24,6 +25,13 @@ public sealed interface Race permits Hedge, FormRace {
 
   /** Returns the site whose rows the current plan waits for. */
   Site origin();
+
+  /**
+   * Returns the sites of which the current plan must still wait for one, for the race to matter.
+   */
+  default List<Site> listAwaitedSites() {
+    return List.of(origin());
+  }
 
   String reason();
 

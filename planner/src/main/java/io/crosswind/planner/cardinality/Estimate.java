@@ -8,6 +8,8 @@ import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.schema.ColumnStatistics;
 import io.crosswind.planner.transfer.KeySource;
 import io.crosswind.planner.transfer.ValueCounts;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,9 @@ public record Estimate(
     implements KeySource {
   /** Keeps products of many estimates finite. */
   private static final double MAX_ROW_COUNT = 1e15;
+
+  /** Fewer groups may be those of one chunk, which each other chunk has repeated. */
+  private static final double MIN_SURPLUS_GROUP_COUNT = 10_000;
 
   public Estimate {
     rowCount = Math.clamp(rowCount, 0.1, MAX_ROW_COUNT);
@@ -110,6 +115,21 @@ public record Estimate(
 
   public Estimate withRowCount(double newRowCount) {
     return withRows(columns, newRowCount);
+  }
+
+  /** Many more groups than expected show that the key with the most values has more still. */
+  public Estimate withGroupCount(List<Variable> keys, double groupCount) {
+    if (keys.isEmpty() || groupCount < Math.max(MIN_SURPLUS_GROUP_COUNT, 2 * rowCount)) {
+      return withRowCount(groupCount);
+    }
+    Variable key =
+        Collections.max(keys, comparingDouble(each -> countValues(each).distinctCount()));
+    ValueCounts values = countValues(key);
+    double distinctCount = values.distinctCount() * groupCount / rowCount;
+    statistics.raiseDistinctCount(key, distinctCount);
+    Map<Variable, ValueCounts> corrected = new HashMap<>(restricted);
+    corrected.put(key, values.raiseDistinctCount(distinctCount));
+    return new Estimate(columns, groupCount, corrected, sourceShares, cost, statistics);
   }
 
   public Estimate withCost(Cost newCost) {

@@ -211,7 +211,12 @@ final class SelectivityEstimator {
   private double estimateEquality(Scalar operand, @Nullable ApproximateValue value) {
     ColumnDistribution column = findDistribution(operand);
     if (column != null) {
-      return column.estimateEqual(value);
+      // A unique index outranks the statistics.
+      StoredColumn stored =
+          operand instanceof Variable variable ? storedColumns.apply(variable) : null;
+      return Math.min(
+          column.estimateEqual(value),
+          stored != null && stored.isUnique() ? 1 / stored.countDistinctValues() : 1);
     }
     double distinctCount = Math.max(1, distinctCounts.applyAsDouble(operand));
     boolean isTruncated =

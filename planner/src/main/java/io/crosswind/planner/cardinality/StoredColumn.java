@@ -28,12 +28,16 @@ record StoredColumn(SourceTable table, String name) {
     return Math.abs(getCorrelation()) >= MIN_CLUSTERED_CORRELATION;
   }
 
+  boolean isUnique() {
+    List<String> columns = List.of(name);
+    return table.primaryKey().equals(columns)
+        || table.indexes().contains(new SourceTable.Index(columns, true));
+  }
+
   /** Without statistics, an index suggests that its first column is selective. */
   double countDistinctValues() {
-    List<String> columns = List.of(name);
     double rowCount = Math.max(1, table.rowCount());
-    if (table.primaryKey().equals(columns)
-        || table.indexes().contains(new SourceTable.Index(columns, true))) {
+    if (isUnique()) {
       return rowCount;
     }
     ColumnStatistics statistics = findStatistics();

@@ -39,6 +39,7 @@ public final class VariableStatistics {
 
   private final Catalog catalog;
   private final Map<Variable, ValueCounts> counts = new HashMap<>();
+  private final Map<Variable, Double> minDistinctCounts = new HashMap<>();
   private final Map<Variable, Origin> origins = new HashMap<>();
   private final Map<Variable, Double> meanTotals = new HashMap<>();
 
@@ -68,8 +69,14 @@ public final class VariableStatistics {
   }
 
   void defineColumn(Variable variable, Origin origin, ValueCounts values) {
-    counts.put(variable, values);
+    counts.put(variable, values.raiseDistinctCount(minDistinctCounts.getOrDefault(variable, 0.0)));
     origins.put(variable, origin);
+  }
+
+  /** Records that a statement has at least {@code minCount} values of {@code variable}. */
+  void raiseDistinctCount(Variable variable, double minCount) {
+    minDistinctCounts.merge(variable, minCount, Math::max);
+    counts.computeIfPresent(variable, (_, values) -> values.raiseDistinctCount(minCount));
   }
 
   /** Defines {@code variable} as having the values of {@code value}. */

@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import com.google.common.math.IntMath;
 import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
 import io.crosswind.planner.algebra.Relation.SetOperation;
 import io.crosswind.planner.algebra.Relation.Values;
 import io.crosswind.planner.algebra.Relations;
@@ -233,7 +234,10 @@ public final class Dataflow {
         task,
         fragmentInputs,
         placements,
-        estimate.withRowCount(rowCount),
+        task instanceof Task.Evaluation evaluation
+                && Relations.skipRowwiseOperators(evaluation.relation()) instanceof Aggregate groups
+            ? estimate.withGroupCount(groups.keys(), rowCount)
+            : estimate.withRowCount(rowCount),
         estimate.rowCount(),
         shape,
         logicalKey);

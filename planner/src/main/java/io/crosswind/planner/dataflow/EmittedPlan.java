@@ -11,8 +11,6 @@ import java.util.Map;
 
 /** A plan with the fragments that its estimates come from. */
 public final class EmittedPlan {
-  private static final double MIN_LARGE_BYTE_COUNT = 10e6;
-
   private final Plan plan;
   private final List<Part> parts;
   private final StageWork stageWork;
@@ -39,16 +37,6 @@ public final class EmittedPlan {
       }
     }
     return shapes;
-  }
-
-  /** Returns whether a statement joins tables to a result that may be larger than their rows. */
-  public boolean hasLargeSourceJoin() {
-    return parts.stream()
-        .map(Part::fragment)
-        .anyMatch(fragment ->
-            fragment.engine() == Engine.SOURCE
-                && fragment.estimate().cost().reads().size() > 1
-                && fragment.estimate().getByteCount() > MIN_LARGE_BYTE_COUNT);
   }
 
   /** Returns how many earlier queries have timed the least known statement of the plan. */

@@ -52,7 +52,7 @@ public final class Observations {
         (observedCount + pendingCount * ratio) * Math.min(1, (double) partCount / stages.size()));
   }
 
-  boolean isDispatched(long logicalKey) {
+  public boolean isDispatched(long logicalKey) {
     return stagesByKey.containsKey(logicalKey);
   }
 

@@ -40,6 +40,9 @@ public final class LinkEstimator {
   /** Samples of a server that paces its packets may never refute an outdated saturated rate. */
   private static final double SATURATED_RATE_TTL_SECONDS = 600;
 
+  /** Half of the episodes last this long. */
+  private static final double MIN_RETENTION_SECONDS = MEAN_EPISODE_SECONDS * Math.log(2);
+
   private final RoundTripFilter roundTrip = new RoundTripFilter();
   private final StateFilter secondsPerByte =
       new StateFilter(
@@ -52,6 +55,10 @@ public final class LinkEstimator {
   private double stalledBytesPerSecond = Double.POSITIVE_INFINITY;
   private double saturatedBytesPerSecond;
   private double saturationSeconds = Double.NEGATIVE_INFINITY;
+
+  /** Since when every saturated transfer has had about that rate, and no sample a higher one. */
+  private double firstSaturationSeconds;
+
   private double unackedByteCount;
   private boolean isUp = true;
   private boolean isCpuSaturated;
@@ -110,7 +117,7 @@ public final class LinkEstimator {
         Math.max(0, unackedByteCount - bytesPerSecond * roundTrip.getSeconds()),
         Math.min(MAX_LOG_DEVIATION, secondsPerByte.getLogDeviation(nowSeconds)),
         isPaced,
-        nowSeconds - saturationSeconds < SATURATED_RATE_TTL_SECONDS ? saturatedBytesPerSecond : 0);
+        hasSaturatedRate(nowSeconds) ? saturatedBytesPerSecond : 0);
   }
 
   public boolean hasRoundTrip() {
@@ -182,6 +189,10 @@ public final class LinkEstimator {
     boolean isOutlier =
         Math.abs(Math.log(bytesPerSecond * seconds / byteCount)) > Math.log(StateFilter.STEP_RATIO);
     if (!isOutlier && !isCpuSaturated) {
+      if (!hasSaturatedRate(nowSeconds)
+          || Math.abs(Math.log(bytesPerSecond / saturatedBytesPerSecond)) > Math.log(2)) {
+        firstSaturationSeconds = nowSeconds;
+      }
       saturatedBytesPerSecond = bytesPerSecond;
       saturationSeconds = nowSeconds;
     }
@@ -228,10 +239,28 @@ public final class LinkEstimator {
    * still see a degraded link's measured rate, until a sample refutes it.
    */
   private double getRetainedRate(double nowSeconds) {
-    double measuredRate = 1 / secondsPerByte.getMeasuredValue();
-    return isPaced && measuredRate < computeDegradedRate()
+    double measuredRate =
+        isPaced ? 1 / secondsPerByte.getMeasuredValue() : getLastingRate(nowSeconds);
+    return measuredRate < computeDegradedRate()
         ? Math.min(measuredRate, getRate(nowSeconds))
         : getRate(nowSeconds);
+  }
+
+  /**
+   * A server's probes may be unable to refute a low rate, and plans avoid its path. So the rate is
+   * expected to last as long again as it has lasted, and is infinite after that.
+   */
+  private double getLastingRate(double nowSeconds) {
+    return hasSaturatedRate(nowSeconds)
+            && nowSeconds - saturationSeconds
+                < MIN_RETENTION_SECONDS + saturationSeconds - firstSaturationSeconds
+        ? saturatedBytesPerSecond
+        : Double.POSITIVE_INFINITY;
+  }
+
+  private boolean hasSaturatedRate(double nowSeconds) {
+    return saturatedBytesPerSecond > 0
+        && nowSeconds - saturationSeconds < SATURATED_RATE_TTL_SECONDS;
   }
 
   private double computeDegradedRate() {

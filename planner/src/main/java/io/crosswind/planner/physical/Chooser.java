@@ -14,12 +14,4 @@ public interface Chooser {
    * @param costs the seconds of each option, as far as they are known at this point
    */
   int chooseOption(long key, double[] costs);
-
-  /**
-   * Announces the decision where a join runs. Returns true if that is to be chosen anew, for inputs
-   * that stay as they are.
-   */
-  default boolean reopenJoinPlacement(long key) {
-    return false;
-  }
 }

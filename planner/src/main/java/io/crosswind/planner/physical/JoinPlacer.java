@@ -102,7 +102,6 @@ final class JoinPlacer {
     String coordinator = builder.costModel.getCoordinatorNode();
     String leftNode = left.findMainNode();
     String rightNode = right.findMainNode();
-    boolean keepsInputs = builder.chooser.reopenJoinPlacement(key);
     List<Supplier<@Nullable Dataset>> options =
         List.of(
             () -> gatherInputs(join, left, right, coordinator),
@@ -114,7 +113,7 @@ final class JoinPlacer {
             () -> broadcastRight(join, left, right),
             () -> partitionInputs(key, join, left, right, dataflow.placeOnAllNodes(join)),
             () -> trackMatches(join, left, right),
-            () -> keepsInputs ? null : shipRight(join, left, right),
+            () -> shipRight(join, left, right),
             () -> partitionBySpeed(key, join, left, right));
     boolean isLarge = firstBytes + secondBytes > MAX_GATHERED_BYTES;
     boolean isInOneRegion =
@@ -260,7 +259,10 @@ final class JoinPlacer {
     }
     Fragment statement = left.getFragments().getFirst();
     // A join above an aggregate spares it no row, as the same keys in a filter below it would.
-    if (blocksJoinKeys(statement) && statement.fragmentInputs().isEmpty()) {
+    // A statement that has started would have to start again.
+    if (statement.fragmentInputs().isEmpty()
+        && (blocksJoinKeys(statement)
+            || builder.observations.isDispatched(statement.logicalKey()))) {
       return null;
     }
     if (!right.columns().stream()

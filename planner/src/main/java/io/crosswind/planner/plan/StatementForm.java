@@ -29,6 +29,8 @@ public enum StatementForm {
   /** The rows on a page, for a scan whose table's size is known only in pages. */
   private static final double TYPICAL_PAGE_ROW_COUNT = 70;
 
+  private static final double MAX_ORDERED_PAGE_COUNT = 100;
+
   private final String description;
   private final String comment = " /* form=" + name().toLowerCase(Locale.ROOT) + " */";
 
@@ -126,8 +128,16 @@ public enum StatementForm {
         reads.access() == PageReads.Access.INDEX ? reads.access() : PageReads.Access.SCAN;
     return switch (this) {
       case PLANNED, UNDIVIDED -> reads.withAccess(access, reads.indexUse());
-      // This hint forbids only sequential scans, so the server still chooses the kind of search.
-      case INDEXED -> reads.withAccess(access, PageReads.IndexUse.FIRST_ROWS);
+      // A server that may not scan can read all of another index, for its order. Only a few pages
+      // may be the first rows of an order, which a bitmap scan cannot supply.
+      case INDEXED ->
+          reads.withAccess(
+              access,
+              access == PageReads.Access.INDEX
+                      && reads.sequentialPageCount() + reads.randomPageCount()
+                          > MAX_ORDERED_PAGE_COUNT
+                  ? PageReads.IndexUse.SEARCH
+                  : PageReads.IndexUse.FIRST_ROWS);
       case UNHINTED -> reads.withAccess(access, PageReads.IndexUse.UNSPECIFIED);
       case SCANNED ->
           new PageReads(

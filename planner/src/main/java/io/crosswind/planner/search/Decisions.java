@@ -6,7 +6,6 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import io.crosswind.planner.physical.Chooser;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +19,7 @@ final class Decisions implements Chooser {
   private static final double MAX_COST_RATIO = 4;
 
   private final Map<Long, Integer> pinnedOptions;
-  private final boolean keepsStatements;
-  private final Map<Long, Integer> takenOptions = new HashMap<>();
+  private final Map<Long, Integer> takenOptions = new LinkedHashMap<>();
   private final List<Alternative> alternatives = new ArrayList<>();
 
   /** The costs of the options of each decision. */
@@ -30,18 +28,8 @@ final class Decisions implements Chooser {
   /** An option that was not taken; {@code seconds} is the cost of the one that was. */
   record Alternative(long key, int option, double seconds, double costRatio) {}
 
-  /** With {@code keepsStatements}, the pinned options do not apply to the sites of joins. */
-  Decisions(Map<Long, Integer> pinnedOptions, boolean keepsStatements) {
-    this.pinnedOptions = keepsStatements ? new HashMap<>(pinnedOptions) : pinnedOptions;
-    this.keepsStatements = keepsStatements;
-  }
-
-  @Override
-  public boolean reopenJoinPlacement(long key) {
-    if (keepsStatements) {
-      pinnedOptions.remove(key);
-    }
-    return keepsStatements;
+  Decisions(Map<Long, Integer> pinnedOptions) {
+    this.pinnedOptions = pinnedOptions;
   }
 
   @Override
@@ -67,6 +55,7 @@ final class Decisions implements Chooser {
     return pinnedOptions;
   }
 
+  /** Returns the options in the order of their decisions. */
   Map<Long, Integer> getTakenOptions() {
     return takenOptions;
   }

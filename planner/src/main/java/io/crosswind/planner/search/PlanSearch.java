@@ -3,6 +3,7 @@ package io.crosswind.planner.search;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Multiset;
 import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Prediction;
@@ -86,6 +87,9 @@ public final class PlanSearch implements PlanSpace {
 
   private static final int NO_SOURCE_JOINS = 1;
 
+  /** Fewer rows arrive before another plan could start. */
+  private static final double MIN_SURPLUS_ROW_COUNT = 50_000;
+
   private final LogicalQuery query;
   private final StatementForms forms;
 
@@ -128,9 +132,7 @@ public final class PlanSearch implements PlanSpace {
     Candidate greedy = search.build(Map.of(), servers);
     search.offer(greedy);
     if (running != null && search.repeatsWork(greedy.plan())) {
-      search.offer(
-          search.build(
-              new Decisions(runningOptions, /* keepsStatements= */ true), running.servers()));
+      search.keepFirstDecisions(running);
     }
     Map<String, Site.Server> betterServers = selector.chooseServersForPlan(greedy.plan());
     if (!betterServers.equals(servers)) {
@@ -141,7 +143,7 @@ public final class PlanSearch implements PlanSpace {
       search.offer(greedy);
     }
     search.tryAlternatives(greedy);
-    if (query.hasSourceJoin() && requireNonNull(search.best).emitted().hasLargeSourceJoin()) {
+    if (hasJoinWithSurplus(progress) && query.hasSourceJoin()) {
       search
           .tryBuild(Map.of(SOURCE_JOINS_KEY, NO_SOURCE_JOINS), greedy.servers())
           .ifPresent(search::offer);
@@ -256,6 +258,15 @@ public final class PlanSearch implements PlanSpace {
         stage.inputs().stream().map(Input::types).toList());
   }
 
+  /** Returns whether a statement that joins tables has far more rows than it was sent for. */
+  private static boolean hasJoinWithSurplus(ExecutionProgress progress) {
+    return progress.stages().values().stream()
+        .anyMatch(each ->
+            each.stage().work().expected().pageReads().size() > 1
+                && RemainingWork.projectRowCount(each.progress())
+                    > MIN_SURPLUS_ROW_COUNT + 3 * each.stage().work().expected().rowCount());
+  }
+
   private static boolean isJavaPartition(Stage stage) {
     return stage.operation() instanceof Operation.Evaluate
         && stage.inputs().stream().anyMatch(input -> input.projection().partitioning() != null);
@@ -285,7 +296,17 @@ public final class PlanSearch implements PlanSpace {
     }
 
     Candidate build(Map<Long, Integer> pinnedOptions, Map<String, Site.Server> servers) {
-      return build(new Decisions(pinnedOptions, /* keepsStatements= */ false), servers);
+      var decisions = new Decisions(pinnedOptions);
+      LogicalQuery variant =
+          query.hasSourceJoin()
+                  && decisions.chooseOption(SOURCE_JOINS_KEY, new double[] {0, Chooser.UNCOSTED})
+                      == NO_SOURCE_JOINS
+              ? query.withoutSourceJoins()
+              : query;
+      EmittedPlan emitted =
+          new PlanBuilder(variant, costModel, servers, observations, decisions).buildPlan();
+      return new Candidate(
+          progress.bindPlan(forms.applyForms(emitted, progress)), emitted, decisions, servers);
     }
 
     /** Returns empty if {@code pinnedOptions} leave a node an operator that only a source has. */
@@ -301,17 +322,29 @@ public final class PlanSearch implements PlanSpace {
       }
     }
 
-    Candidate build(Decisions decisions, Map<String, Site.Server> servers) {
-      LogicalQuery variant =
-          query.hasSourceJoin()
-                  && decisions.chooseOption(SOURCE_JOINS_KEY, new double[] {0, Chooser.UNCOSTED})
-                      == NO_SOURCE_JOINS
-              ? query.withoutSourceJoins()
-              : query;
-      EmittedPlan emitted =
-          new PlanBuilder(variant, costModel, servers, observations, decisions).buildPlan();
-      return new Candidate(
-          progress.bindPlan(forms.applyForms(emitted, progress)), emitted, decisions, servers);
+    /**
+     * Offers the plan that keeps just as many of the first decisions of {@code running} as its
+     * started statements need, and takes the cheapest option of each later one.
+     */
+    void keepFirstDecisions(Candidate running) {
+      var options = List.copyOf(running.decisions().getTakenOptions().entrySet());
+      int repeatingCount = 0;
+      int sufficientCount = options.size();
+      Candidate kept = running;
+      for (int buildCount = MAX_TRIED_STAGE_COUNT / running.plan().stages().size();
+          buildCount > 0 && repeatingCount + 1 < sufficientCount;
+          buildCount--) {
+        int count = (repeatingCount + sufficientCount) / 2;
+        Candidate candidate =
+            build(ImmutableMap.copyOf(options.subList(0, count)), running.servers());
+        if (repeatsWork(candidate.plan())) {
+          repeatingCount = count;
+        } else {
+          sufficientCount = count;
+          kept = candidate;
+        }
+      }
+      offer(kept);
     }
 
     /** Builds the running plan, and corrects the estimates of all plans by what it has shown. */

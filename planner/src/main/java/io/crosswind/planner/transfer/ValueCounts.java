@@ -21,6 +21,12 @@ public record ValueCounts(
         : new ValueCounts(Math.max(1, maxCount), domainSize, spread, widthBytes);
   }
 
+  public ValueCounts raiseDistinctCount(double minCount) {
+    return minCount <= distinctCount
+        ? this
+        : new ValueCounts(minCount, Math.max(minCount, domainSize), spread, widthBytes);
+  }
+
   /** Returns the counts after a filter that passes {@code fraction} of the values. */
   public ValueCounts restrictDomain(double fraction) {
     return new ValueCounts(

@@ -9,7 +9,6 @@ import io.crosswind.planner.cost.StatementParts;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultSamplerTest {
   private static final double ROUND_TRIP_SECONDS = 0.1;
@@ -87,24 +86,26 @@ class ResultSamplerTest {
   }
 
   @Test
-  void forgetsALowRateThatPacedProbesCanNeitherSupportNorRefute() {
-    checkLowRateIsForgotten(1.5e6, 40);
+  void keepsALowRateForAsLongAsItHasLastedUnlessATransferIsFaster() {
+    for (int transferIndex = 0; transferIndex < 5; transferIndex++) {
+      runProbes(20, PACED_BYTES_PER_SECOND);
+      for (int index = 0; index < 3; index++) {
+        sampler.recordSaturatedTransfer(nowSeconds++, 1e6, 1);
+      }
+    }
+    runProbes(80, PACED_BYTES_PER_SECOND);
+    assertThat(getState().bytesPerSecond()).isLessThan(1.1e6);
+    sampler.recordResult(nowSeconds, 12e6, 1.5);
+    assertThat(getState().bytesPerSecond()).isGreaterThan(5e6);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a low rate starts to decay within 4 s",
-      withExceptions = AssertionError.class)
-  void keepsALowRateForFourSecondsAndForgetsItInTenMore() {
-    checkLowRateIsForgotten(1.1e6, 10);
-  }
-
-  private void checkLowRateIsForgotten(double maxEarlyBytesPerSecond, double forgetSeconds) {
+  void keepsALowRateForTenSecondsAndThenForgetsItIfPacedProbesCannotTestIt() {
     sampler.recordSaturatedTransfer(nowSeconds, 1e6, 1);
     sampler.recordSaturatedTransfer(nowSeconds, 1e6, 1);
-    runProbes(4, PACED_BYTES_PER_SECOND);
-    assertThat(getState().bytesPerSecond()).isLessThan(maxEarlyBytesPerSecond);
-    runProbes(forgetSeconds, PACED_BYTES_PER_SECOND);
+    runProbes(10, PACED_BYTES_PER_SECOND);
+    assertThat(getState().bytesPerSecond()).isLessThan(1.1e6);
+    runProbes(34, PACED_BYTES_PER_SECOND);
     assertThat(getState().bytesPerSecond()).isGreaterThan(8e6);
     runProbes(20, PACED_BYTES_PER_SECOND);
     assertThat(runProbes(60, PACED_BYTES_PER_SECOND)).isZero();

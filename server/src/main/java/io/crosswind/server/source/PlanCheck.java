@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * Asks a server for its plan before a long index search, and forbids sequential scans if the server
+ * Asks a server for its plan before a long index search, and allows only bitmap scans if the server
  * would scan that table. A needless search costs at most about twice a scan, because a bitmap reads
  * each page once; a needless scan costs the whole table. See journal/statement-overruns.md.
  */
@@ -37,9 +37,8 @@ final class PlanCheck {
     List<String> searchedTables =
         statement.pageReads().stream()
             .filter(reads ->
-                reads.access() == PageReads.Access.INDEX
-                    && MIN_PAGE_RATIO * (reads.sequentialPageCount() + reads.randomPageCount())
-                        < (double) reads.tablePageCount())
+                MIN_PAGE_RATIO * (reads.sequentialPageCount() + reads.randomPageCount())
+                    < (double) reads.tablePageCount())
             .map(reads -> reads.table().name())
             .toList();
     if (searchedTables.isEmpty()
@@ -60,19 +59,24 @@ final class PlanCheck {
     return isScanned
         ? statement.withPages(
             statement.pageReads().stream()
-                .map(reads -> reads.withAccess(reads.access(), PageReads.IndexUse.FIRST_ROWS))
+                .map(reads -> reads.withAccess(reads.access(), PageReads.IndexUse.SEARCH))
                 .toList(),
             null)
         : statement;
   }
 
-  /** Planning a view can run its functions, and a statement with hints has been steered already. */
+  /**
+   * Planning a view can run its functions, and a statement with hints has been steered already. If
+   * a forbidden scan is needed, its penalty makes the costs of all join orders tie.
+   */
   private static boolean isCheckable(SourceStatement statement) {
     return statement.chunking() == null
         && statement.range().isEmpty()
         && statement.countInputBytes() <= MAX_INPUT_BYTE_COUNT
         && statement.tables().stream().allMatch(table -> table.traits().equals(TableTraits.STORED))
         && statement.pageReads().stream()
-            .allMatch(reads -> reads.indexUse() == PageReads.IndexUse.UNSPECIFIED);
+            .allMatch(reads ->
+                reads.access() == PageReads.Access.INDEX
+                    && reads.indexUse() == PageReads.IndexUse.UNSPECIFIED);
   }
 }

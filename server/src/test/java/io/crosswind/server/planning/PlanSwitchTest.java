@@ -265,6 +265,21 @@ class PlanSwitchTest {
     assertThat(countJoiningStatements(reviewPlan(costModel, 3).orElseThrow().plan())).isZero();
   }
 
+  @Test
+  void countsTheKeysOfAStatementByTheGroupsThatItHasShown() {
+    CostModel costModel = PlanFixtures.createCostModel(1);
+    startQuery(
+        "SELECT v.page, b.total FROM visits v JOIN (SELECT item, sum(amount) AS total FROM bills WHERE user_id < 50 GROUP BY 1) b ON v.hash_id = b.item",
+        costModel);
+    report("replica", createProgress(State.FINISHED, 900_000, 1, 1));
+
+    // The statistics have 5,000 items, and each finds one visit.
+    assertThat(planSpace.reestimatePlan(plan, costModel, getProgress()).stages())
+        .filteredOn(stage -> stage.site().getName().equals("near"))
+        .singleElement()
+        .matches(stage -> stage.work().expected().rowCount() > 100_000);
+  }
+
   private static long countJoiningStatements(Plan plan) {
     return plan.stages().stream()
         .filter(stage ->

@@ -5,6 +5,7 @@ import static io.crosswind.testbed.benchmark.Percentiles.computePercentile;
 import static java.util.Objects.requireNonNull;
 
 import io.crosswind.testbed.client.AnswerComparator;
+import io.crosswind.testbed.client.HttpQueryClient;
 import io.crosswind.testbed.client.JdbcClient;
 import io.crosswind.testbed.client.QueryOutcome;
 import io.crosswind.testbed.deployment.Deployment;
@@ -85,7 +86,10 @@ public final class StatisticsCommand implements Callable<Integer> {
   @Option(names = "--timeout-s", description = "Time after which a query is cancelled.")
   private int timeoutSeconds = 20;
 
-  @Option(names = "--output", description = "Directory for logs, and the queries over the target.")
+  @Option(
+      names = "--output",
+      description =
+          "Directory for logs, the queries over the target, and the reports with a switch.")
   private Path outputDirectory = Path.of("target", "statistics");
 
   private final Map<Query, QueryOutcome> expectedOutcomes = new HashMap<>();
@@ -118,14 +122,14 @@ public final class StatisticsCommand implements Callable<Integer> {
         updateReference(deployment.fleet(), tables, error, queries);
         startWithError(deployment, tables, error);
         var metrics = AdaptationMetrics.readMetrics(deployment.fleet());
-        Map<Query, Double> wrongSeconds = timeQueries(deployment.fleet(), queries);
+        Map<Query, Double> wrongSeconds = timeQueries(deployment.fleet(), error.name(), queries);
         AdaptationMetrics.readMetrics(deployment.fleet()).printIncrease(metrics);
         if (freshSeconds.isEmpty() || error.changesPages()) {
           deployment.fleet().stopCluster();
           analyzeTables(deployment.fleet(), tables);
           startCluster(deployment);
           Thread.sleep(startsBeforeChange ? SETTLE_TIME : Duration.ZERO);
-          freshSeconds = timeQueries(deployment.fleet(), queries);
+          freshSeconds = timeQueries(deployment.fleet(), "FRESH", queries);
         }
         List<Comparison> comparisons = new ArrayList<>();
         for (Query query : queries) {
@@ -204,7 +208,8 @@ public final class StatisticsCommand implements Callable<Integer> {
   }
 
   /** A query that fails counts as a timeout. Throws if an answer is wrong. */
-  private Map<Query, Double> timeQueries(Fleet fleet, List<Query> queries) throws SQLException {
+  private Map<Query, Double> timeQueries(Fleet fleet, String label, List<Query> queries)
+      throws IOException, InterruptedException, SQLException {
     Map<Query, Double> seconds = new HashMap<>();
     try (var client =
         new JdbcClient(
@@ -216,6 +221,7 @@ public final class StatisticsCommand implements Callable<Integer> {
         seconds.put(query, (double) (System.nanoTime() - startNanos) / 1e9);
         if (outcome instanceof QueryOutcome.Succeeded) {
           checkAnswer(query, outcome);
+          saveSwitchReport(fleet, label + "-" + query.templateName(), outcome);
         } else {
           System.out.printf("%s: %s%n", query.templateName(), outcome);
           seconds.put(query, (double) timeoutSeconds);
@@ -223,6 +229,21 @@ public final class StatisticsCommand implements Callable<Integer> {
       }
     }
     return seconds;
+  }
+
+  private void saveSwitchReport(Fleet fleet, String name, QueryOutcome outcome)
+      throws IOException, InterruptedException {
+    if (outcome instanceof QueryOutcome.Succeeded(var _, QueryOutcome.Timing timing)
+        && timing != null
+        && timing.planSwitchCount() > 0) {
+      try (var client =
+          new HttpQueryClient(
+              fleet.getNodes().getFirst().getHttpUri(), Duration.ofSeconds(timeoutSeconds))) {
+        Files.writeString(
+            outputDirectory.resolve(name + ".json"),
+            client.readReport(timing.queryId()).toString());
+      }
+    }
   }
 
   private void checkAnswer(Query query, QueryOutcome outcome) {

@@ -65,7 +65,7 @@ final class HedgeRace {
     CostModel costModel = services.telemetry().getCostModel();
     ExecutionProgress progress = graph.getProgress(System.nanoTime());
     Race.Outcome outcome =
-        graph.isSiteAwaited(current.origin())
+        current.listAwaitedSites().stream().anyMatch(graph::isSiteAwaited)
                 && runningPlan.allowsMove(plan)
                 && addedEntries.stream().allMatch(graph::isLive)
             ? current.judgeRace(progress, costModel)
