@@ -140,6 +140,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Analyst workload on separate machines](scale-analyst-runs.md)
 - [Bursts of 1,000 queries](scale-bursts.md)
 - [Runs on separate machines with the previous release](scale-earlier-runs.md)
+- [A thousand sources](scale-many-sources.md)
 - [Queries over many partitions](scale-fan-out.md)
 - [Sources larger than memory](scale-large-sources.md)
 - [Load and source count on separate machines](scale-separate-machines.md)

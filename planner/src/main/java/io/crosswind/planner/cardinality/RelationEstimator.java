@@ -29,6 +29,7 @@ import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.cost.QueryCorrections;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.PartitionSummary;
 import io.crosswind.planner.transfer.JoinGraph;
 import io.crosswind.planner.transfer.KeyFilter;
 import io.crosswind.planner.transfer.KeyFilterPushdown;
@@ -413,8 +414,7 @@ public final class RelationEstimator {
   public double countLargestTable(Relation relation) {
     List<Double> rowCounts = new ArrayList<>();
     for (Scan scan : Relations.listScans(relation)) {
-      rowCounts.add(
-          getTable(scan).partitions().stream().mapToDouble(each -> each.table().rowCount()).sum());
+      rowCounts.add(PartitionSummary.of(getTable(scan)).rowCount());
     }
     return rowCounts.isEmpty() ? Double.POSITIVE_INFINITY : Collections.max(rowCounts);
   }

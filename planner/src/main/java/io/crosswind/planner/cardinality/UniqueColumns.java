@@ -1,5 +1,7 @@
 package io.crosswind.planner.cardinality;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Longs;
 import io.crosswind.planner.schema.ColumnStatistics;
 import io.crosswind.planner.schema.LogicalTable;
@@ -7,7 +9,9 @@ import io.crosswind.planner.schema.SourceTable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Guesses which columns are unique in a whole table. A plan that relies on it needs a guard. */
 public final class UniqueColumns {
@@ -15,6 +19,9 @@ public final class UniqueColumns {
 
   /** Sampled bounds understate the range of a dense key. */
   private static final double MAX_VALUE_DENSITY = 1.05;
+
+  private static final Cache<LogicalTable, Map<String, Boolean>> CACHE =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
   private UniqueColumns() {}
 
@@ -25,8 +32,14 @@ public final class UniqueColumns {
     return (!table.primaryKey().isEmpty() && names.containsAll(table.primaryKey()))
         || names.stream()
             .anyMatch(name ->
-                table.partitions().stream().allMatch(each -> isUniqueIn(each.table(), name))
-                    && !isRepeatedAcrossPartitions(table, name));
+                CACHE
+                    .get(table, _ -> new ConcurrentHashMap<>())
+                    .computeIfAbsent(name, _ -> isLikelyUnique(table, name)));
+  }
+
+  private static boolean isLikelyUnique(LogicalTable table, String name) {
+    return table.partitions().stream().allMatch(each -> isUniqueIn(each.table(), name))
+        && !isRepeatedAcrossPartitions(table, name);
   }
 
   private static boolean isUniqueIn(SourceTable table, String name) {

@@ -83,7 +83,8 @@ public record AssumedConditions(List<ServerCondition> servers, List<LinkConditio
                   .computeIfAbsent(from, _ -> new HashMap<>())
                   .put(to, condition == null ? link : applyCondition(link, condition));
             }));
-    return new ClusterState(measured.nodes(), newServers, newLinks, measured.compressionRatio());
+    return new ClusterState(
+        measured.nodes(), ServerStates.copyOf(newServers), newLinks, measured.compressionRatio());
   }
 
   private static String getRegion(ClusterState state, String node) {

@@ -7,9 +7,6 @@ import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.planner.schema.VectorType;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,18 +30,13 @@ public final class ClusterCostModel implements CostModel {
   private final WorkModel workModel;
   private final List<String> nodes;
   private final Map<RouteKey, Route> routes = new ConcurrentHashMap<>();
-  private final Map<String, List<Site.Server>> serversBySource = new HashMap<>();
+  private final Map<String, List<Site.Server>> serversBySource = new ConcurrentHashMap<>();
 
   public ClusterCostModel(String coordinatorNode, ClusterState state, WorkModel workModel) {
     this.coordinatorNode = coordinatorNode;
     this.state = state;
     this.workModel = workModel;
     nodes = List.copyOf(state.nodes().keySet());
-    for (ClusterState.ServerState server : state.servers().values()) {
-      serversBySource
-          .computeIfAbsent(server.site().source(), _ -> new ArrayList<>())
-          .add(server.site());
-    }
   }
 
   public ClusterState getState() {
@@ -69,7 +61,12 @@ public final class ClusterCostModel implements CostModel {
 
   @Override
   public List<Site.Server> listServers(String source) {
-    return Collections.unmodifiableList(serversBySource.getOrDefault(source, List.of()));
+    return serversBySource.computeIfAbsent(
+        source,
+        _ ->
+            state.servers().listServers(source).stream()
+                .map(ClusterState.ServerState::site)
+                .toList());
   }
 
   @Override

@@ -15,7 +15,7 @@ import java.util.Map;
  */
 public record ClusterState(
     Map<String, NodeState> nodes,
-    Map<String, ServerState> servers,
+    ServerStates servers,
     Map<String, Map<String, LinkState>> links,
     double compressionRatio) {
   /** The ratio assumed until batches have been compressed. */
@@ -34,6 +34,10 @@ public record ClusterState(
 
   public static Builder builder() {
     return new Builder();
+  }
+
+  public ClusterState withServers(ServerStates newServers) {
+    return new ClusterState(nodes, newServers, links, compressionRatio);
   }
 
   public LinkState getLink(String fromNode, String toNode) {
@@ -82,7 +86,7 @@ public record ClusterState(
       Map<String, Map<String, LinkState>> linkCopies = new HashMap<>();
       links.forEach((node, outgoingLinks) -> linkCopies.put(node, Map.copyOf(outgoingLinks)));
       return new ClusterState(
-          new LinkedHashMap<>(nodes), new LinkedHashMap<>(servers), linkCopies, compressionRatio);
+          new LinkedHashMap<>(nodes), ServerStates.copyOf(servers), linkCopies, compressionRatio);
     }
   }
 }

@@ -18,6 +18,7 @@ import io.crosswind.planner.plan.WorkEstimate.Work;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.LogicalTable.Partition;
+import io.crosswind.planner.schema.PartitionSummary;
 import io.crosswind.planner.schema.ValueType;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,16 +134,15 @@ public record PartitionSelection(int fragmentInputIndex, List<List<String>> valu
   /** Returns the values as PostgreSQL prints them, or none, which selects the source always. */
   private static List<String> listValues(LogicalTable table, String source, boolean isInteger) {
     List<String> texts = new ArrayList<>();
-    for (Partition partition : table.partitions()) {
-      if (partition.table().source().equals(source)) {
-        if (partition.values().isEmpty()
-            || (isInteger
-                && !partition.values().stream()
-                    .allMatch(each -> each.equals(String.valueOf(Longs.tryParse(each)))))) {
-          return List.of();
-        }
-        texts.addAll(partition.values());
+    for (int index : PartitionSummary.of(table).indexesBySource().get(source)) {
+      Partition partition = table.partitions().get(index);
+      if (partition.values().isEmpty()
+          || (isInteger
+              && !partition.values().stream()
+                  .allMatch(each -> each.equals(String.valueOf(Longs.tryParse(each)))))) {
+        return List.of();
       }
+      texts.addAll(partition.values());
     }
     return texts;
   }

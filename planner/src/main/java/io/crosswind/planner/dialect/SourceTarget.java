@@ -11,6 +11,7 @@ import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.PartitionSummary;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableMapping;
@@ -98,10 +99,11 @@ final class SourceTarget implements SqlTarget {
   private List<SourceTable> findTables(Scan scan, String source) {
     LogicalTable table = requireNonNull(catalog.tables().get(scan.table()));
     List<SourceTable> tables = new ArrayList<>();
-    for (int index : scan.partitionIndexes()) {
-      SourceTable partition = table.partitions().get(index).table();
-      if (partition.source().equals(source)) {
-        tables.add(partition);
+    PartitionSummary summary = PartitionSummary.of(table);
+    for (int index : summary.indexesBySource().get(source)) {
+      if (scan.partitionIndexes().size() == table.partitions().size()
+          || scan.partitionIndexes().contains(index)) {
+        tables.add(table.partitions().get(index).table());
       }
     }
     if (tables.isEmpty()) {

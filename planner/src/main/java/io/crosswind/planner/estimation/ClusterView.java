@@ -1,7 +1,9 @@
 package io.crosswind.planner.estimation;
 
+import com.google.common.collect.Sets;
 import io.crosswind.planner.cost.Backlog;
 import io.crosswind.planner.cost.ClusterState;
+import io.crosswind.planner.cost.ClusterState.ServerState;
 import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.LoadForecast;
@@ -11,6 +13,7 @@ import io.crosswind.planner.estimation.Report.LinkReport;
 import io.crosswind.planner.estimation.Report.NodeReport;
 import io.crosswind.planner.estimation.Report.ServerReport;
 import io.crosswind.planner.plan.Site;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -112,8 +115,22 @@ public final class ClusterView {
     links.forEach((fromNode, outgoingLinks) ->
         outgoingLinks.forEach((toNode, report) -> state.addLink(fromNode, toNode, report.link())));
     knownRegionsByNode.putAll(regionsByNode);
-    Set<String> unavailableNodes = new HashSet<>(knownRegionsByNode.keySet());
-    unavailableNodes.removeAll(regionsByNode.keySet());
+    listServerStates(nowSeconds, regionsByNode.keySet(), placements, isLoadIgnored)
+        .forEach(each -> state.addServer(each.site(), each.region(), each.load(), each.path()));
+    return state;
+  }
+
+  /**
+   * Returns the servers that {@link #buildState} would have. {@code placements} must have all or
+   * none of a source's servers.
+   */
+  public List<ServerState> listServerStates(
+      double nowSeconds,
+      Set<String> availableNodes,
+      List<ServerPlacement> placements,
+      boolean isLoadIgnored) {
+    List<ServerState> states = new ArrayList<>();
+    Set<String> unavailableNodes = Sets.difference(knownRegionsByNode.keySet(), availableNodes);
     Set<String> usableSources = new HashSet<>();
     for (ServerPlacement placement : placements) {
       if (isUsable(placement.site())) {
@@ -124,23 +141,26 @@ public final class ClusterView {
       Site.Server site = placement.site();
       Received<ServerReport> received = findServer(site.node(), site.server()).orElse(null);
       if (received == null) {
-        state.addServer(
-            site,
-            placement.region(),
-            adjustLoad(nowSeconds, site, UNMEASURED_LOAD, isLoadIgnored),
-            inheritLinkRate(nowSeconds, placement, UNMEASURED_PATH, unavailableNodes));
+        states.add(
+            new ServerState(
+                site,
+                placement.region(),
+                adjustLoad(nowSeconds, site, UNMEASURED_LOAD, isLoadIgnored),
+                inheritLinkRate(nowSeconds, placement, UNMEASURED_PATH, unavailableNodes)));
       } else if (isUsable(site)
           || (!usableSources.contains(site.source()) && !received.report().isLagging())) {
         LoadState load =
             expireBacklog(received.report().load(), nowSeconds - received.receiveSeconds());
-        state.addServer(
-            site,
-            placement.region(),
-            adjustLoad(nowSeconds, site, load, isLoadIgnored),
-            inheritLinkRate(nowSeconds, placement, received.report().path(), unavailableNodes));
+        states.add(
+            new ServerState(
+                site,
+                placement.region(),
+                adjustLoad(nowSeconds, site, load, isLoadIgnored),
+                inheritLinkRate(
+                    nowSeconds, placement, received.report().path(), unavailableNodes)));
       }
     }
-    return state;
+    return states;
   }
 
   /**

@@ -80,17 +80,26 @@ public final class LoadProber {
       if (isRepeatDue
           || ((hasActivityChanged || isDue || isGapProbeRequested) && balance >= minBalance)) {
         kind = ProbeKind.GAP;
-        isGapProbeRequested = false;
-        hasActivityChanged = false;
-        hasUnconfirmedChange = false;
-        budget.spendTokens(GAP_PROBE_SECONDS);
       } else if (idleSeconds
           >= (hasLongStage ? LONG_STAGE_ACTIVITY_INTERVAL_SECONDS : ACTIVITY_INTERVAL_SECONDS)) {
         kind = ProbeKind.ACTIVITY;
       }
     }
-    lastProbeSeconds = kind == ProbeKind.NONE ? lastProbeSeconds : nowSeconds;
+    recordProbeStart(nowSeconds, kind);
     return kind;
+  }
+
+  /** Counts a probe whose result this prober will get, as one of another database of the server. */
+  public void recordProbeStart(double nowSeconds, ProbeKind kind) {
+    if (kind == ProbeKind.GAP) {
+      isGapProbeRequested = false;
+      hasActivityChanged = false;
+      hasUnconfirmedChange = false;
+      // Each new database probes once, which must not leave the others in debt.
+      budget.spendTokens(
+          Math.min(GAP_PROBE_SECONDS, budget.refillTokens(nowSeconds, CPU_BUDGET_FRACTION)));
+    }
+    lastProbeSeconds = kind == ProbeKind.NONE ? lastProbeSeconds : nowSeconds;
   }
 
   /** Records the number of other sessions that a probe of either kind found busy. */
@@ -118,8 +127,13 @@ public final class LoadProber {
     previousBusyCount = busyCount;
   }
 
+  /** Delays the first gap probe, because another database of the server has had one. */
+  public void exhaustBudget(double nowSeconds) {
+    budget.spendTokens(budget.refillTokens(nowSeconds, CPU_BUDGET_FRACTION));
+  }
+
   /** Returns whether the count of busy sessions has changed since the last gap probe. */
-  boolean hasActivityChanged() {
+  public boolean hasActivityChanged() {
     return hasActivityChanged;
   }
 

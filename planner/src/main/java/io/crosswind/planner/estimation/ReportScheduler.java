@@ -34,6 +34,7 @@ public final class ReportScheduler {
   private record SentReport(Report report, double sendSeconds) {}
 
   private final Map<Key, SentReport> sentReports = new HashMap<>();
+  private final Map<Key, Report> comparedReports = new HashMap<>();
   private final Map<Long, Correction> pendingCorrections = new LinkedHashMap<>();
   private final TokenBucket budget = new TokenBucket(4000);
   private double lastRefreshSeconds = Double.NEGATIVE_INFINITY;
@@ -51,6 +52,7 @@ public final class ReportScheduler {
   }
 
   /** Returns the message to send now, if any. */
+  @SuppressWarnings("ReferenceEquality")
   public Optional<Update> chooseUpdate(
       double nowSeconds, double linkBytesPerSecond, long changeCount, List<Report> reports) {
     double balance = budget.refillTokens(nowSeconds, BUDGET_FRACTION * linkBytesPerSecond);
@@ -64,8 +66,10 @@ public final class ReportScheduler {
     for (Report report : reports) {
       var key = new Key(report.getClass(), report.getSubject());
       SentReport sent = sentReports.get(key);
+      // The report of an unused server is the same object for many calls.
+      boolean isCompared = comparedReports.put(key, report) == report;
       if (sent == null
-          || report.differsFrom(sent.report())
+          || (!isCompared && report.differsFrom(sent.report()))
           || (isRefreshDue && nowSeconds - sent.sendSeconds() >= REFRESH_INTERVAL_SECONDS)) {
         chosenReports.add(report);
         sentReports.put(key, new SentReport(report, nowSeconds));

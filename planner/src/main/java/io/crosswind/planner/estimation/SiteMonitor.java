@@ -151,6 +151,10 @@ public final class SiteMonitor {
     return load;
   }
 
+  public boolean hasStages() {
+    return !stages.isEmpty();
+  }
+
   public LoadProber getProber() {
     return prober;
   }

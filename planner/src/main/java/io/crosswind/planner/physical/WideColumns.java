@@ -1,6 +1,5 @@
 package io.crosswind.planner.physical;
 
-import static java.util.Comparator.comparingDouble;
 import static java.util.Objects.requireNonNull;
 
 import io.crosswind.planner.algebra.Relation;
@@ -19,7 +18,7 @@ import io.crosswind.planner.rules.LateFetch;
 import io.crosswind.planner.rules.NarrowingPushdown;
 import io.crosswind.planner.rules.RuleTrace;
 import io.crosswind.planner.schema.ColumnStatistics;
-import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.PartitionSummary;
 import io.crosswind.planner.schema.SourceTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,10 +59,8 @@ final class WideColumns {
     List<Variable> columns = new ArrayList<>();
     for (Scan scan : Relations.listScans(plan)) {
       SourceTable table =
-          requireNonNull(query.request.catalog().tables().get(scan.table())).partitions().stream()
-              .map(LogicalTable.Partition::table)
-              .max(comparingDouble(SourceTable::rowCount))
-              .orElse(null);
+          PartitionSummary.of(requireNonNull(query.request.catalog().tables().get(scan.table())))
+              .largest();
       for (int index = 0; table != null && index < scan.columns().size(); index++) {
         ColumnStatistics statistics = table.columnStatistics().get(scan.columnNames().get(index));
         if ((isRandomPlan() && Types.mayHoldText(scan.columns().get(index).type()))

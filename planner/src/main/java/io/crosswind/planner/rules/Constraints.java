@@ -127,12 +127,17 @@ record Constraints(Catalog catalog) {
   /** Returns whether the subtree has several scans, which no one source can serve. */
   boolean joinsSources(Relation relation) {
     List<Scan> scans = Relations.listScans(relation);
-    Set<String> sources = new HashSet<>();
-    for (Scan scan : scans) {
-      scan.partitionIndexes()
-          .forEach(index -> sources.add(getTable(scan).partitions().get(index).table().source()));
+    String firstSource = null;
+    for (Scan scan : scans.size() > 1 ? scans : List.<Scan>of()) {
+      for (int index : scan.partitionIndexes()) {
+        String source = getTable(scan).partitions().get(index).table().source();
+        if (firstSource != null && !firstSource.equals(source)) {
+          return true;
+        }
+        firstSource = source;
+      }
     }
-    return scans.size() > 1 && sources.size() > 1;
+    return false;
   }
 
   private LogicalTable getTable(Scan scan) {

@@ -1,5 +1,8 @@
 package io.crosswind.planner.rules;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Maps;
 import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relations;
@@ -10,7 +13,11 @@ import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.dialect.ExactText;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.PartitionSummary;
+import io.crosswind.planner.schema.SourceProfile;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -25,6 +32,9 @@ public final class OutputFunctions {
 
   /** No source evaluates a function with this prefix. */
   private static final Routine PRIVATE_OUTPUT = Routine.ofFunction("pg_output");
+
+  private static final Cache<Map<String, SourceProfile>, Set<String>> OTHER_ENCODING_SOURCES =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
   private OutputFunctions() {}
 
@@ -57,11 +67,17 @@ public final class OutputFunctions {
   }
 
   private static boolean readsOtherEncoding(Relation query, Catalog catalog) {
+    Set<String> sources =
+        OTHER_ENCODING_SOURCES.get(catalog.sources(), OutputFunctions::listOtherEncodingSources);
     return Relations.listScans(query).stream()
         .flatMap(scan -> Stream.ofNullable(catalog.tables().get(scan.table())))
-        .flatMap(table -> table.partitions().stream())
-        .flatMap(partition -> Stream.ofNullable(catalog.sources().get(partition.table().source())))
-        .anyMatch(source -> !source.encoding().equals("UTF8"));
+        .anyMatch(table ->
+            sources.stream().anyMatch(PartitionSummary.of(table).indexesBySource()::containsKey));
+  }
+
+  private static Set<String> listOtherEncodingSources(Map<String, SourceProfile> profiles) {
+    return Set.copyOf(
+        Maps.filterValues(profiles, source -> !source.encoding().equals("UTF8")).keySet());
   }
 
   private static Scalar formatColumn(Variable column, ExactText exactText) {

@@ -18,13 +18,12 @@ import io.crosswind.planner.algebra.Scalar.Or;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
-import io.crosswind.planner.constant.ConstantEvaluator;
 import io.crosswind.planner.plan.ConstantArrays;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.ValueType;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** Excludes the partitions whose proven values cannot pass the filter over a scan. */
 record PartitionPruner(Catalog catalog) {
@@ -45,66 +44,70 @@ record PartitionPruner(Catalog catalog) {
       return operator;
     }
     Variable column = scan.columns().get(scan.columnNames().indexOf(columnName));
-    Predicate<String> mayPass = compileCondition(condition, column);
+    PartitionValues values = PartitionValues.of(table);
+    BitSet selected = selectValues(condition, column, values);
     List<Integer> indexes =
         scan.partitionIndexes().stream()
-            .filter(index -> {
-              List<String> values = table.partitions().get(index).values();
-              return values.isEmpty() || values.stream().anyMatch(mayPass);
-            })
+            .filter(index -> values.mayHaveValue(index, selected))
             .toList();
     return indexes.isEmpty()
         ? Values.createEmpty(scan.columns())
         : new Filter(scan.withPartitions(indexes), condition);
   }
 
-  /** Returns a test that is false only if no row with that value of {@code column} passes. */
-  private Predicate<String> compileCondition(Scalar condition, Variable column) {
+  /** Omits a value of {@code column} only if no row with it passes. The result may be shared. */
+  private BitSet selectValues(Scalar condition, Variable column, PartitionValues values) {
     return switch (condition) {
       case And _, Or _ ->
-          combineTests(
+          combineSelections(
               Lists.transform(
-                  Scalars.listOperands(condition), each -> compileCondition(each, column)),
-              condition instanceof Or);
+                  Scalars.listOperands(condition), each -> selectValues(each, column, values)),
+              condition instanceof Or,
+              values);
       case Comparison(var comparator, var left, Constant right) when left.equals(column) ->
-          compileComparison(comparator, column.type(), right);
+          compareValues(comparator, column.type(), right, values);
       case ArrayComparison(var comparator, boolean isAny, var left, var array)
           when left.equals(column) -> {
         ValueType type = Types.getElementType(array.type());
         yield ConstantArrays.listElements(array)
             .map(texts ->
-                combineTests(
+                combineSelections(
                     Lists.transform(
                         texts,
                         text ->
-                            compileComparison(comparator, column.type(), new Constant(text, type))),
-                    isAny))
-            .orElse(_ -> true);
+                            compareValues(
+                                comparator, column.type(), new Constant(text, type), values)),
+                    isAny,
+                    values))
+            .orElseGet(values::selectAll);
       }
-      default -> _ -> true;
+      default -> values.selectAll();
     };
   }
 
-  private static Predicate<String> combineTests(List<Predicate<String>> lazyTests, boolean isAny) {
-    List<Predicate<String>> tests = List.copyOf(lazyTests);
-    return value ->
-        isAny
-            ? tests.stream().anyMatch(test -> test.test(value))
-            : tests.stream().allMatch(test -> test.test(value));
+  private static BitSet combineSelections(
+      List<BitSet> lazySelections, boolean isAny, PartitionValues values) {
+    BitSet combined = isAny ? new BitSet() : values.selectAll();
+    BitSet decided = isAny ? values.selectAll() : new BitSet();
+    for (int index = 0; index < lazySelections.size() && !combined.equals(decided); index++) {
+      if (isAny) {
+        combined.or(lazySelections.get(index));
+      } else {
+        combined.and(lazySelections.get(index));
+      }
+    }
+    return combined;
   }
 
-  private Predicate<String> compileComparison(
-      Comparator comparator, ValueType type, Constant constant) {
+  private BitSet compareValues(
+      Comparator comparator, ValueType type, Constant constant, PartitionValues values) {
     if (constant.text() == null) {
-      return _ -> true;
+      return values.selectAll();
     }
     // Two labels of an enum are equal if their texts are.
-    boolean isEnum = Types.isUserDefined(type) && isEnum(type);
-    Constant right = isEnum ? new Constant(constant.text(), Types.TEXT) : constant;
-    return value ->
-        !Boolean.FALSE.equals(
-            ConstantEvaluator.compare(
-                comparator, new Constant(value, isEnum ? Types.TEXT : type), right));
+    return Types.isUserDefined(type) && isEnum(type)
+        ? values.selectValues(comparator, Types.TEXT, new Constant(constant.text(), Types.TEXT))
+        : values.selectValues(comparator, type, constant);
   }
 
   private boolean isEnum(ValueType type) {

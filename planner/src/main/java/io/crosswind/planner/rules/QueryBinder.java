@@ -21,6 +21,7 @@ import io.crosswind.planner.algebra.Volatility;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.request.PlanningRequest;
+import io.crosswind.planner.schema.PartitionSummary;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableTraits;
 import io.crosswind.planner.schema.ValueType;
@@ -32,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces the parameters and the clock with constants, and gives each scan its partitions. */
@@ -182,10 +182,8 @@ public final class QueryBinder {
     if (!(operator instanceof Scan scan)) {
       return operator;
     }
-    List<TableTraits> partitions =
-        requireNonNull(request.catalog().tables().get(scan.table())).partitions().stream()
-            .map(each -> each.table().traits())
-            .toList();
+    var summary = PartitionSummary.of(requireNonNull(request.catalog().tables().get(scan.table())));
+    List<TableTraits> partitions = summary.traits();
     boolean readsSourceClock = partitions.stream().anyMatch(TableTraits::readsClock);
     if (readsSourceClock) {
       sourceClockTables.add(scan.table());
@@ -196,7 +194,7 @@ public final class QueryBinder {
         scan.table(),
         scan.columnNames(),
         scan.columns(),
-        IntStream.range(0, partitions.size()).boxed().toList(),
+        summary.indexes(),
         scan.isOnly(),
         scan.sample(),
         readsSourceClock || !partitions.stream().allMatch(TableTraits::isDeterministic));

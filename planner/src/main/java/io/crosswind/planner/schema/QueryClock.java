@@ -54,8 +54,8 @@ public record QueryClock(Instant transactionTime, Instant statementTime) {
     for (TableName name : names) {
       LogicalTable table = catalog.tables().get(name);
       if (table != null
-          && table.partitions().stream()
-              .anyMatch(each -> each.table().traits().clockDefinition() != null)) {
+          && PartitionSummary.of(table).traits().stream()
+              .anyMatch(traits -> traits.clockDefinition() != null)) {
         tables = tables == null ? new HashMap<>(catalog.tables()) : tables;
         tables.put(
             name,

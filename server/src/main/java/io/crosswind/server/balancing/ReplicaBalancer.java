@@ -92,9 +92,10 @@ public final class ReplicaBalancer implements AutoCloseable {
       SnapshotLease lease, Site.Server site, String coordinator, long executionId) {
     ClusterConfig currentConfig = config.get();
     if (currentConfig.planner().allowsLateBinding()
-        && currentConfig.sources().stream()
-            .anyMatch(
-                source -> source.name().equals(site.source()) && source.servers().size() > 1)) {
+        && currentConfig
+            .findSource(site.source())
+            .filter(source -> source.servers().size() > 1)
+            .isPresent()) {
       leases.add(new WatchedLease(lease, site, coordinator, executionId));
       pollTask.endIdleWait();
     }

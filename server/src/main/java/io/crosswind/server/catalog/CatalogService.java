@@ -47,10 +47,13 @@ public final class CatalogService implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(100);
   private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofSeconds(10);
   private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration IMPORT_STALL_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration ENUM_REFRESH_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RESTORE_REFRESH_TIMEOUT = Duration.ofSeconds(10);
+  private static final int REBUILD_PAUSE_FACTOR = 4;
+  private static final Duration MAX_REBUILD_PAUSE = Duration.ofSeconds(3);
   private static final Duration IDLE_TICK = Duration.ofSeconds(1);
 
   private final Sleeper sleeper = new Sleeper();
@@ -63,6 +66,7 @@ public final class CatalogService implements AutoCloseable {
   private final SourceProbe sourceProbe;
   private final ProofChecker proofChecker;
   private final ReplicaInspector replicas;
+  private final ImportLimiter importLimiter = new ImportLimiter(IMPORT_STALL_TIMEOUT);
   private final ConfigHistory configHistory = new ConfigHistory();
   private final Map<String, SourceState> states = new ConcurrentHashMap<>();
   private final Map<String, String> reportingNodes = new ConcurrentHashMap<>();
@@ -164,8 +168,8 @@ public final class CatalogService implements AutoCloseable {
   }
 
   /**
-   * Returns whether each source has been imported or has failed, or has had a minute with a
-   * gateway.
+   * Returns whether each source has been imported or has failed, or has had a minute with a gateway
+   * and no other import has ended recently.
    */
   public boolean isLoaded() {
     return isLoaded;
@@ -337,6 +341,9 @@ public final class CatalogService implements AutoCloseable {
   private void maintainCatalog() {
     Map<String, Long> announcedIncarnations = new HashMap<>();
     long loadStartNanos = System.nanoTime();
+    long progressNanos = loadStartNanos;
+    long nextRebuildNanos = loadStartNanos;
+    int loadedSourceCount = 0;
     RateLimiter announcements =
         RateLimiter.create(1.0 / (double) ANNOUNCEMENT_INTERVAL.toSeconds());
     RateLimiter fetches = RateLimiter.create(1);
@@ -356,20 +363,31 @@ public final class CatalogService implements AutoCloseable {
         if (fetches.tryAcquire()) {
           fetchMissingStates();
         }
-        rebuildCatalog();
+        // A rebuild visits every source, so a stream of imports must not cause one each.
+        long rebuildStartNanos = System.nanoTime();
+        if (rebuildStartNanos - nextRebuildNanos >= 0) {
+          rebuildCatalog();
+          long pauseNanos = REBUILD_PAUSE_FACTOR * (System.nanoTime() - rebuildStartNanos);
+          nextRebuildNanos = System.nanoTime() + Math.min(pauseNanos, MAX_REBUILD_PAUSE.toNanos());
+        }
         if (!isLoaded) {
           List<String> sources = config.sources().stream().map(SourceConfig::name).toList();
           if (sources.stream().allMatch(source -> membership.findGateway(source).isEmpty())) {
             loadStartNanos = System.nanoTime();
           }
+          if (mergedSources.size() > loadedSourceCount) {
+            loadedSourceCount = mergedSources.size();
+            progressNanos = System.nanoTime();
+          }
           isLoaded =
               mergedSources.containsAll(sources)
-                  || System.nanoTime() - loadStartNanos > LOAD_TIMEOUT.toNanos();
+                  || (System.nanoTime() - loadStartNanos > LOAD_TIMEOUT.toNanos()
+                      && System.nanoTime() - progressNanos > IMPORT_STALL_TIMEOUT.toNanos());
         }
       } catch (RuntimeException failure) {
         LOGGER.error("cannot update the catalog", failure);
       }
-      sleeper.sleep(isLoaded ? IDLE_TICK : TICK);
+      sleeper.sleep(isLoaded && !isStale.get() ? IDLE_TICK : TICK);
     }
     watchers.values().forEach(SourceWatcher::close);
   }
@@ -392,7 +410,8 @@ public final class CatalogService implements AutoCloseable {
                 () -> membership.getGatewayEpoch(name),
                 () -> replicas.importSchema(name),
                 (declaration, table) -> replicas.checkDeclaration(name, declaration, table),
-                state -> publishState(name, state));
+                state -> publishState(name, state),
+                importLimiter);
         watchers.put(name, watcher);
         watcher.start(() -> collectStates(name));
         listPeers().forEach(node -> announceVersions(node, Set.of(name)));

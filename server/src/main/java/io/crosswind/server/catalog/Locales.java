@@ -1,5 +1,6 @@
 package io.crosswind.server.catalog;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.crosswind.planner.schema.DatabaseLocale;
@@ -80,10 +81,9 @@ final class Locales {
       List<String> votes =
           sources.stream()
               .flatMap(source ->
-                  Stream.ofNullable(missing.contains(source) ? assumed : locales.get(source)))
+                  Stream.ofNullable(schemas.containsKey(source) ? locales.get(source) : assumed))
               .toList();
-      if (!Collections.max(
-              votes, Comparator.comparingInt(vote -> Collections.frequency(votes, vote)))
+      if (!Collections.max(votes, Comparator.comparingInt(HashMultiset.create(votes)::count))
           .equals(chosen)) {
         return missing;
       }

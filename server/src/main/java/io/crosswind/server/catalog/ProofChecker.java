@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.RateLimiter;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.catalog.ProofReader.BatchRequest;
@@ -12,6 +13,7 @@ import io.crosswind.server.catalog.ProofReader.BatchResponse;
 import io.crosswind.server.catalog.ProofReader.SourceProofs;
 import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.PacedRounds;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.source.PartitionProof;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProofChecker {
   private static final double MAX_ROUNDS_PER_SECOND = 200;
+  private static final double MAX_RECORDED_SOURCES_PER_SECOND = 2_000;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
   private static final int MAX_CACHED_SOURCE_COUNT = 100_000;
   private static final int MAX_TABLE_SET_COUNT = 256;
@@ -47,6 +50,9 @@ public final class ProofChecker {
     private final long id;
     private volatile boolean isDefined;
 
+    /** Limits how often a repeated confirmation updates the proof time of each source. */
+    private final RateLimiter recordings;
+
     /** When the last call began that confirmed every source; null after any other answer. */
     private volatile @Nullable Long confirmationNanos;
 
@@ -56,6 +62,7 @@ public final class ProofChecker {
     private Batch(long id, BatchKey key) {
       this.id = id;
       gateway = key.gateway();
+      recordings = RateLimiter.create(MAX_RECORDED_SOURCES_PER_SECOND / key.sources().size());
       proofsBySource = Maps.uniqueIndex(key.sources(), SourceProofs::source);
     }
   }
@@ -212,9 +219,10 @@ public final class ProofChecker {
                 ? CompletableFuture.completedFuture(response)
                 : callGateway(batch, true))
         .thenApply(response -> {
+          boolean isRepeated = response.isConfirmed() && batch.confirmationNanos != null;
           batch.isDefined = response.isBatchKnown();
           batch.confirmationNanos = response.isConfirmed() ? sentNanos : null;
-          if (response.isBatchKnown()) {
+          if (response.isBatchKnown() && (!isRepeated || batch.recordings.tryAcquire())) {
             recordResponse(batch, response, sentEpochMillis);
           }
           return response;

@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Maps;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.server.concurrent.PacedRounds;
 import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.exchange.Exchange;
@@ -35,6 +36,14 @@ import java.util.function.Consumer;
 public final class ProofReader {
   /** A read takes 0.2 to 0.7 ms, so this is 1 to 4% of one of the source's cores. */
   private static final double MAX_ROUNDS_PER_SECOND = 50;
+
+  /** A gateway of many sources reads each less often. See journal/scale-many-sources.md. */
+  private static final double MAX_READS_PER_SECOND = 1_000;
+
+  private static final double MIN_ROUNDS_PER_SECOND = 5;
+
+  /** The reads of one round may all queue for one core of one server. */
+  private static final Duration MAX_QUEUE_DELAY_PER_READ = Duration.ofMillis(1);
 
   /** How long a source may delay the answer for the others, beyond its round trip. */
   private static final Duration MAX_READ_DELAY = Duration.ofMillis(200);
@@ -144,7 +153,15 @@ public final class ProofReader {
               .addAll(entry.proofs()));
     }
     Map<String, CompletableFuture<Optional<Set<PartitionProof>>>> reads = new HashMap<>();
-    proofsBySource.forEach((source, proofs) -> reads.put(source, startRead(source, proofs)));
+    rounds.setMaxRate(
+        Math.clamp(
+            MAX_READS_PER_SECOND / proofsBySource.size(),
+            MIN_ROUNDS_PER_SECOND,
+            MAX_ROUNDS_PER_SECOND));
+    Duration maxDelay =
+        MAX_READ_DELAY.plus(MAX_QUEUE_DELAY_PER_READ.multipliedBy(proofsBySource.size()));
+    proofsBySource.forEach(
+        (source, proofs) -> reads.put(source, startRead(source, proofs, maxDelay)));
     return Maps.toMap(
         requested,
         batch ->
@@ -184,7 +201,7 @@ public final class ProofReader {
 
   /** Returns those of {@code proofs} that no longer hold, or empty if the source is late. */
   private CompletableFuture<Optional<Set<PartitionProof>>> startRead(
-      String source, Set<PartitionProof> proofs) {
+      String source, Set<PartitionProof> proofs, Duration maxDelay) {
     ServerSession session = gateway.findSession(source).orElse(null);
     if (session == null || lateSessions.contains(session)) {
       return CompletableFuture.completedFuture(Optional.empty());
@@ -197,7 +214,7 @@ public final class ProofReader {
     return Timeouts.completeOnTimeout(
             read.copy(),
             Optional.empty(),
-            MAX_READ_DELAY.plusNanos((long) (session.getRoundTripSeconds() * 1e9)))
+            maxDelay.plusNanos((long) (session.getRoundTripSeconds() * 1e9)))
         .whenComplete((_, _) -> {
           if (!read.isDone() && lateSessions.add(session)) {
             var _ = read.thenRun(() -> lateSessions.remove(session));

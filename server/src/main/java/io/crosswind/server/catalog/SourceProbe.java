@@ -401,11 +401,11 @@ public final class SourceProbe {
           gateway.getConfig(), request.source(), request.identity(), membership.getLocalNode());
       boolean isLagging =
           request.tables().isEmpty()
-              && gateway.listOwnedServers().stream()
-                  .anyMatch(server ->
-                      server.server().equals(request.server())
-                          && server.replicaLagSeconds() * 1e3
-                              > (double) config.limits().maxReplicaLagMs());
+              && gateway
+                  .findActivity(request.server())
+                  .filter(server ->
+                      server.replicaLagSeconds() * 1e3 > (double) config.limits().maxReplicaLagMs())
+                  .isPresent();
       return new Response(!isLagging, change.orElse(null));
     } catch (QueryException failure) {
       if (failure.getError().kind() == QueryError.Kind.SCHEMA_CHANGED) {

@@ -13,7 +13,9 @@ import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.config.TableConfig;
+import io.crosswind.server.scheduling.ConnectionBudget;
 import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.SourceGateway;
 import io.crosswind.server.source.SourceSchema;
@@ -47,6 +49,10 @@ final class SourceWatcher implements AutoCloseable {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Duration MIN_INTERVAL = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL_PER_TABLE = Duration.ofMillis(200);
+
+  /** Bounds the polls of all databases of one server together. */
+  private static final Duration POLL_INTERVAL_PER_DATABASE = Duration.ofMillis(400);
+
   private static final double STATISTICS_IMPORTS_PER_SECOND = 1.0 / 30;
   private static final double MAX_STATISTICS_IMPORT_BURST = 4;
   private static final int MIN_REPORTED_FAILURE_COUNT = 4;
@@ -61,6 +67,7 @@ final class SourceWatcher implements AutoCloseable {
   private final BiFunction<PartitionDeclaration, SourceTable, Optional<PartitionCheck>>
       replicaChecker;
   private final Consumer<SourceState> publisher;
+  private final ImportLimiter limiter;
   private final CancellationToken shutdown = new CancellationToken();
   private final CountDownLatch recovery = new CountDownLatch(1);
   private final Sleeper sleeper = new Sleeper();
@@ -71,6 +78,7 @@ final class SourceWatcher implements AutoCloseable {
       new StatisticsSampler(this::readSchema, () -> (double) System.nanoTime() / 1e9);
 
   // Guarded by importLock.
+  private int failureCount;
   private @Nullable SourceSchema schema;
   private List<PartitionCheck> checks = List.of();
   private @Nullable QueryError error;
@@ -100,7 +108,9 @@ final class SourceWatcher implements AutoCloseable {
       LongSupplier gatewayEpoch,
       Supplier<Optional<SourceSchema>> replicaImporter,
       BiFunction<PartitionDeclaration, SourceTable, Optional<PartitionCheck>> replicaChecker,
-      Consumer<SourceState> publisher) {
+      Consumer<SourceState> publisher,
+      ImportLimiter limiter) {
+    this.limiter = limiter;
     this.source = source;
     this.gateway = gateway;
     this.config = config;
@@ -128,7 +138,11 @@ final class SourceWatcher implements AutoCloseable {
       } finally {
         recovery.countDown();
       }
-      pollSchema();
+      while (!shutdown.isCancelled()) {
+        Duration interval = pollSchema();
+        updateSamples();
+        sleeper.sleep(interval);
+      }
     });
   }
 
@@ -207,32 +221,41 @@ final class SourceWatcher implements AutoCloseable {
     }
   }
 
-  private void pollSchema() {
-    int failureCount = 0;
-    while (!shutdown.isCancelled()) {
-
-      Duration interval = RETRY_INTERVAL;
-      synchronized (importLock) {
-        updateSchema(schema == null);
-        failureCount = error == null ? 0 : failureCount + 1;
-        // A gateway that moves during start-up fails an attempt, which says nothing about the
-        // source.
-        if (schema != null || failureCount >= MIN_REPORTED_FAILURE_COUNT) {
-          publishState();
-        }
-        if (schema != null && digest != null) {
-          interval =
-              Collections.max(
-                  List.of(
-                      MIN_INTERVAL, POLL_INTERVAL_PER_TABLE.multipliedBy(schema.tables().size())));
-        }
+  /** Returns the interval until the next poll. */
+  private Duration pollSchema() {
+    synchronized (importLock) {
+      updateSchema(schema == null);
+      failureCount = error == null ? 0 : failureCount + 1;
+      // A gateway that moves during start-up fails an attempt, which says nothing about the source.
+      if (schema != null || failureCount >= MIN_REPORTED_FAILURE_COUNT) {
+        publishState();
       }
-      updateSamples();
-      sleeper.sleep(interval);
+      return schema == null || digest == null
+          ? RETRY_INTERVAL
+          : Collections.max(
+              List.of(
+                  MIN_INTERVAL,
+                  POLL_INTERVAL_PER_TABLE.multipliedBy(schema.tables().size()),
+                  POLL_INTERVAL_PER_DATABASE.multipliedBy(
+                      config.get().countServersAtEndpoint(source))));
     }
   }
 
   private void updateSchema(boolean triesReplicas) {
+    // A source that fails must not keep the other databases of its address waiting for each retry.
+    boolean isRoutinePoll = digest != null && !triesReplicas;
+    if (error != null
+        || isRoutinePoll
+        || config.get().countServersAtEndpoint(source) <= ConnectionBudget.MANY_SESSION_COUNT) {
+      readChanges(triesReplicas);
+    } else {
+      limiter.runImport(
+          config.get().findServer(source).map(ServerConfig::formatEndpoint).orElse(""),
+          () -> readChanges(triesReplicas));
+    }
+  }
+
+  private void readChanges(boolean triesReplicas) {
     pollNanos = System.nanoTime();
     try {
       String address = findAddress();

@@ -17,6 +17,10 @@ public record ClusterConfig(
     PostgresConfig postgres,
     SecurityConfig security,
     List<PolicyConfig> policies) {
+  public ClusterConfig {
+    sources = sources instanceof SourceList ? sources : new SourceList(sources);
+  }
+
   public Optional<NodeConfig> findNode(String id) {
     return nodes.stream().filter(node -> node.id().equals(id)).findFirst();
   }
@@ -26,7 +30,7 @@ public record ClusterConfig(
   }
 
   public Optional<SourceConfig> findSource(String name) {
-    return sources.stream().filter(source -> source.name().equals(name)).findFirst();
+    return Optional.ofNullable(((SourceList) sources).sourcesByName.get(name));
   }
 
   /** Returns a copy in which {@code replacements} replace or extend {@code tables}, by name. */
@@ -49,10 +53,22 @@ public record ClusterConfig(
 
   /** Returns every primary and replica. */
   public List<ServerConfig> listServers() {
-    return sources.stream().flatMap(source -> source.servers().stream()).toList();
+    return ((SourceList) sources).servers;
   }
 
   public Optional<ServerConfig> findServer(String name) {
-    return listServers().stream().filter(server -> server.name().equals(name)).findFirst();
+    return Optional.ofNullable(((SourceList) sources).serversByName.get(name));
+  }
+
+  /** Returns how many servers have the hosts and ports of {@code server}, including itself. */
+  public int countServersAtEndpoint(String server) {
+    return findServer(server)
+        .map(found -> ((SourceList) sources).endpoints.count(found.formatEndpoint()))
+        .orElse(0);
+  }
+
+  /** Returns the source of each server, in the order of {@link #listServers}. */
+  public Map<String, String> mapSourcesByServer() {
+    return ((SourceList) sources).sourcesByServer;
   }
 }

@@ -8,7 +8,9 @@ import io.crosswind.planner.dialect.PostgresDialect;
 import io.crosswind.planner.rules.Normalizer;
 import io.crosswind.planner.rules.OutputFunctions;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.PartitionSummary;
 import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.TableTraits;
 import io.crosswind.planner.schema.ValueType;
 import java.util.List;
 import java.util.Set;
@@ -129,7 +131,7 @@ public record AnalyzedQuery(
   public boolean readsInheritanceParent() {
     return tables.stream()
         .flatMap(name -> Stream.ofNullable(catalog.tables().get(name)))
-        .flatMap(table -> table.partitions().stream())
-        .anyMatch(partition -> partition.table().traits().isInheritanceParent());
+        .flatMap(table -> PartitionSummary.of(table).traits().stream())
+        .anyMatch(TableTraits::isInheritanceParent);
   }
 }

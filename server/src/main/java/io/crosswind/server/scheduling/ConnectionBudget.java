@@ -31,6 +31,9 @@ public record ConnectionBudget(
   /** The limit of each session if {@code max_connections} is not configured. */
   public static final int DEFAULT_SESSION_CONNECTION_COUNT = 20;
 
+  /** See {@link Settings#hasManySessions}. */
+  public static final int MANY_SESSION_COUNT = 16;
+
   /** With a second worker, a long statement does not block all others. */
   private static final int PREFERRED_MIN_CONNECTION_COUNT = 3;
 
@@ -58,6 +61,14 @@ public record ConnectionBudget(
           Stream.concat(Stream.ofNullable(maxConnections), Stream.ofNullable(other.maxConnections))
               .min(Integer::compare)
               .orElse(null));
+    }
+
+    /**
+     * Returns whether the server has so many sessions that each should open spare connections only
+     * for lasting demand, and read the others' claims less often.
+     */
+    public boolean hasManySessions() {
+      return sessionCount > MANY_SESSION_COUNT;
     }
 
     /** Returns whether a server of sufficient size would have a standby gateway. */

@@ -55,6 +55,9 @@ final class OwnedServer implements AutoCloseable {
 
   private static final double MAX_LAG_INTERVAL_SECONDS = 1;
 
+  /** A primary has no lag, so its thread wakes only for a new session, or to notice a shutdown. */
+  private static final Duration PRIMARY_LAG_INTERVAL = Duration.ofSeconds(30);
+
   /** How long a query waits for a new connection in a lasting outage, apart from round trips. */
   private static final Duration LAST_ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
 
@@ -120,6 +123,7 @@ final class OwnedServer implements AutoCloseable {
   private final AtomicInteger leaseCount = new AtomicInteger();
   private final AtomicBoolean hasNewLease = new AtomicBoolean();
   private final Sleeper supervisorSleeper = new Sleeper();
+  private final Sleeper lagSleeper = new Sleeper();
 
   /** The server under its previous role, while that finishes its leases. */
   private volatile @Nullable OwnedServer predecessor;
@@ -458,6 +462,19 @@ final class OwnedServer implements AutoCloseable {
         : Optional.empty();
   }
 
+  boolean isBusy() {
+    return leaseCount.get() + scheduler.getRunningCount() + scheduler.getQueuedCount() > 0;
+  }
+
+  /** Returns whether the first attempt, or the first after a loss, has not ended. */
+  boolean isConnecting() {
+    return !session.isDone();
+  }
+
+  boolean hasSessionYoungerThan(Duration age) {
+    return findSession().isPresent() && System.nanoTime() - sessionStartNanos < age.toNanos();
+  }
+
   boolean hasConnectionFailed() {
     return session.isCompletedExceptionally();
   }
@@ -582,16 +599,14 @@ final class OwnedServer implements AutoCloseable {
     session.complete(opened);
     session = CompletableFuture.completedFuture(opened);
     isOutageLasting = false;
+    lagSleeper.wakeUp();
   }
 
   /** Returns once {@code opened} has closed. */
   private void superviseSession(ServerSession opened) {
     opened.onClose(supervisorSleeper::wakeUp);
     while (opened.findFailure().isEmpty()) {
-      supervisorSleeper.sleep(
-          leaseCount.get() + scheduler.getRunningCount() + scheduler.getQueuedCount() > 0
-              ? POLL_INTERVAL
-              : IDLE_POLL_INTERVAL);
+      boolean isWoken = supervisorSleeper.sleep(isBusy() ? POLL_INTERVAL : IDLE_POLL_INTERVAL);
       if (isDraining && leaseCount.get() == 0) {
         close();
       }
@@ -602,7 +617,12 @@ final class OwnedServer implements AutoCloseable {
         owner.handleRetirement();
       }
       if (hasNewLease.getAndSet(false) || leaseCount.get() > 0) {
-        opened.recordDemand(scheduler.getRunningCount() + scheduler.getQueuedCount());
+        // Among many databases, a login for each lookup would cost more than the lookup.
+        boolean countsRunning =
+            !budgetSettings.hasManySessions()
+                || (!isWoken && (scheduler.getQueuedCount() > 0 || disk.getSchedule().hasScans()));
+        opened.recordDemand(
+            countsRunning ? scheduler.getRunningCount() + scheduler.getQueuedCount() : 0);
       }
       updateLimits(opened);
     }
@@ -641,6 +661,10 @@ final class OwnedServer implements AutoCloseable {
         }
       } catch (QueryException failure) {
         reportLogPositionFailure(failure);
+      }
+      if (!config.isReplica() && findSession().filter(ServerSession::isInRecovery).isEmpty()) {
+        lagSleeper.sleep(PRIMARY_LAG_INTERVAL);
+        continue;
       }
       double sessionSeconds = (double) (System.nanoTime() - sessionStartNanos) / 1e9;
       double intervalSeconds =

@@ -9,6 +9,7 @@ import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.scheduling.ReadSample;
 import io.crosswind.server.scheduling.ScanLayout;
 import io.crosswind.server.scheduling.ScanSchedule;
@@ -54,6 +55,7 @@ final class ServerDisk {
   private final Access access;
   private final CancellationToken shutdown;
   private final ScanSchedule schedule = new ScanSchedule(ServerDisk::readSeconds);
+  private final Sleeper sampleSleeper = new Sleeper();
   private int readerCount;
   private volatile boolean hasScanned;
 
@@ -168,7 +170,7 @@ final class ServerDisk {
               SAMPLE_INTERVAL_SECONDS);
       double intervalSeconds;
       do {
-        Uninterruptibles.sleepUninterruptibly(SAMPLE_POLL_INTERVAL);
+        sampleSleeper.sleep(SAMPLE_POLL_INTERVAL);
         intervalSeconds =
             hasScanned || schedule.hasScans() ? scanningIntervalSeconds : SAMPLE_INTERVAL_SECONDS;
       } while (hasSampled

@@ -2,6 +2,7 @@ package io.crosswind.server.source;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.TableName;
@@ -34,11 +35,13 @@ import java.util.stream.IntStream;
 /** Keeps a session with each server whose gateway is this node, and runs all work for them. */
 public final class SourceGateway implements AutoCloseable {
   private static final Duration LOG_POSITION_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration LOGIN_PROGRESS_TIMEOUT = Duration.ofSeconds(10);
   private static final long SILENCE_CHECK_MILLIS = 100;
 
   private final Membership membership;
   private final Exchange exchange;
   private final SourceDriver driver;
+  private final SharedPings sharedPings;
   private final SpoolFactory spoolFactory;
   private final LagProofStore lagProofs;
   private final Map<String, OwnedServer> servers = new ConcurrentHashMap<>();
@@ -69,6 +72,7 @@ public final class SourceGateway implements AutoCloseable {
     this.membership = membership;
     this.exchange = exchange;
     this.driver = driver;
+    sharedPings = new SharedPings(driver::pingServer);
     exchange.registerCallHandler(
         LogPositionRequest.class, (_, request) -> readLogPosition(request.server()));
     membership.addListener(this::updateOwnership);
@@ -136,8 +140,14 @@ public final class SourceGateway implements AutoCloseable {
 
   /** See {@link SourceDriver#pingServer}. This node need not be the server's gateway. */
   public boolean pingServer(String serverName, Duration timeout) {
-    return getConfig().listServers().stream()
-        .anyMatch(server -> server.name().equals(serverName) && driver.pingServer(server, timeout));
+    ClusterConfig current = getConfig();
+    return current
+        .findServer(serverName)
+        .filter(server ->
+            current.countServersAtEndpoint(serverName) > ConnectionBudget.MANY_SESSION_COUNT
+                ? sharedPings.pingServer(server, timeout)
+                : driver.pingServer(server, timeout))
+        .isPresent();
   }
 
   /**
@@ -147,10 +157,10 @@ public final class SourceGateway implements AutoCloseable {
   public boolean tryLogIn(String serverName) {
     ClusterConfig current = getConfig();
     try {
-      return current.listServers().stream()
-          .anyMatch(server ->
-              server.name().equals(serverName)
-                  && driver.inspectServer(server, current.security(), _ -> true));
+      return current
+          .findServer(serverName)
+          .filter(server -> driver.inspectServer(server, current.security(), _ -> true))
+          .isPresent();
     } catch (QueryException failure) {
       return failure.getError().sqlState().equals(SqlState.TOO_MANY_CONNECTIONS);
     }
@@ -204,12 +214,64 @@ public final class SourceGateway implements AutoCloseable {
     return owned != null && owned.isGateway();
   }
 
-  /** Returns the servers with which this node has a responsive session, in any role. */
+  /**
+   * Returns the servers that can have a standby gateway, and with which this node has a responsive
+   * session in any role.
+   */
   public Set<String> listConnectedServers() {
     return servers.values().stream()
         .filter(server -> server.findSession().filter(ServerSession::isResponsive).isPresent())
         .map(server -> server.getConfig().name())
+        .filter(membership::allowsStandbyGateway)
         .collect(Collectors.toSet());
+  }
+
+  public List<String> listOwnedServerNames() {
+    return servers.keySet().stream().filter(this::isOwner).toList();
+  }
+
+  /** Returns whether each server of {@link #listOwnedServerNames} has a responsive session. */
+  public Map<String, Boolean> mapReachability() {
+    return Maps.toMap(
+        listOwnedServerNames(),
+        name -> findSession(name).filter(ServerSession::isResponsive).isPresent());
+  }
+
+  /**
+   * Returns the owned servers without a responsive session. One that still awaits its first login
+   * does not count while other logins at its address succeed, because it may only be queued.
+   */
+  public Set<String> listUnresponsiveServers() {
+    Set<String> names =
+        new HashSet<>(Maps.filterValues(mapReachability(), isReachable -> !isReachable).keySet());
+    if (!names.isEmpty()) {
+      Set<String> progressingEndpoints =
+          servers.values().stream()
+              .filter(server -> server.hasSessionYoungerThan(LOGIN_PROGRESS_TIMEOUT))
+              .map(server -> server.getConfig().formatEndpoint())
+              .collect(Collectors.toSet());
+      servers.forEach((name, server) -> {
+        if (server.isConnecting()
+            && progressingEndpoints.contains(server.getConfig().formatEndpoint())) {
+          names.remove(name);
+        }
+      });
+    }
+    return names;
+  }
+
+  public Optional<ServerActivity> findActivity(String server) {
+    return Optional.ofNullable(servers.get(server))
+        .filter(OwnedServer::isGateway)
+        .map(OwnedServer::getActivity);
+  }
+
+  /** Returns those of {@link #listOwnedServers} that have a query or a statement. */
+  public List<ServerActivity> listBusyServers() {
+    return servers.values().stream()
+        .filter(server -> server.isGateway() && server.isBusy())
+        .map(OwnedServer::getActivity)
+        .toList();
   }
 
   public List<ServerActivity> listOwnedServers() {

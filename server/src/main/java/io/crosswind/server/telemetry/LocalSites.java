@@ -1,23 +1,25 @@
 package io.crosswind.server.telemetry;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import io.crosswind.planner.estimation.Report;
 import io.crosswind.planner.estimation.SiteMonitor;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.config.ClusterConfig;
-import io.crosswind.server.config.LoadBalancingPolicy;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.source.ServerActivity;
 import io.crosswind.server.source.SourceGateway;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The sites that this node measures: itself and the servers whose gateway it is. */
 final class LocalSites {
@@ -28,6 +30,10 @@ final class LocalSites {
   private volatile LongSupplier spoolCapacity = () -> 0;
   private final Map<String, ServerMonitor> servers = new ConcurrentHashMap<>();
   private final Map<String, RegionPath> pathsByRegion = new ConcurrentHashMap<>();
+
+  // Used by the thread that polls.
+  private final SetMultimap<String, String> endpointsByRegion = HashMultimap.create();
+  private @Nullable ClusterConfig countedConfig;
 
   LocalSites(Supplier<ClusterConfig> config, SourceGateway gateway) {
     this.config = config;
@@ -52,19 +58,45 @@ final class LocalSites {
   }
 
   void pollServers(boolean isCpuSaturated) {
-    Map<String, ServerActivity> activities =
-        Maps.uniqueIndex(gateway.listOwnedServers(), ServerActivity::server);
-    Multiset<String> serverRegions = HashMultiset.create();
+    ClusterConfig currentConfig = config.get();
+    Map<ServerConfig, ServerActivity> activities = new LinkedHashMap<>();
+    gateway
+        .mapReachability()
+        .forEach((name, isReachable) -> {
+          if (getServer(name).isPollDue(isReachable)) {
+            currentConfig
+                .findServer(name)
+                .ifPresent(server ->
+                    gateway
+                        .findActivity(name)
+                        .ifPresent(activity -> activities.put(server, activity)));
+          }
+        });
     Multiset<String> statementRegions = HashMultiset.create();
-    for (ServerConfig server : config.get().listServers()) {
-      ServerActivity activity = activities.get(server.name());
-      serverRegions.add(server.region());
-      statementRegions.add(server.region(), activity == null ? 0 : activity.runningCount());
+    activities.forEach(
+        (server, activity) -> statementRegions.add(server.region(), activity.runningCount()));
+    if (!currentConfig.equals(countedConfig)) {
+      countedConfig = currentConfig;
+      endpointsByRegion.clear();
+      currentConfig
+          .listServers()
+          .forEach(server -> endpointsByRegion.put(server.region(), server.formatEndpoint()));
     }
     pathsByRegion.forEach((region, path) ->
         path.recordActivity(
-            serverRegions.count(region), statementRegions.count(region), isCpuSaturated));
-    activities.forEach((server, activity) -> getServer(server).pollServer(activity));
+            endpointsByRegion.get(region).size(), statementRegions.count(region), isCpuSaturated));
+    activities.forEach(this::pollServer);
+  }
+
+  private void pollServer(ServerConfig server, ServerActivity activity) {
+    ServerMonitor monitor = getServer(server.name());
+    ServerMonitor.ProbeTarget target =
+        gateway
+            .findSession(server.name())
+            .map(session ->
+                new ServerMonitor.ProbeTarget(session.getInstance(), server.formatEndpoint()))
+            .orElse(null);
+    monitor.pollServer(activity, target, servers.values());
   }
 
   void pollNode() {
@@ -73,18 +105,17 @@ final class LocalSites {
 
   List<Report> listReports() {
     ClusterConfig currentConfig = config.get();
-    double maxLagSeconds = (double) currentConfig.limits().maxReplicaLagMs() / 1000;
     List<Report> reports = new ArrayList<>();
     reports.add(node.createReport(spoolCapacity.getAsLong()));
-    for (ServerActivity activity : gateway.listOwnedServers()) {
-      var report =
-          (Report.ServerReport)
-              getServer(activity.server())
-                  .createReport(activity, maxLagSeconds, currentConfig.planner().liveCosts());
-      reports.add(
-          currentConfig.planner().loadBalancingPolicies().contains(LoadBalancingPolicy.DRAIN_RATE)
-              ? DrainCalibration.calibrateReport(report, activity.drainRate())
-              : report);
+    for (String name : gateway.listOwnedServerNames()) {
+      ServerMonitor monitor = getServer(name);
+      monitor
+          .findCachedReport()
+          .or(() ->
+              gateway
+                  .findActivity(name)
+                  .map(activity -> monitor.createReport(activity, currentConfig)))
+          .ifPresent(reports::add);
     }
     return reports;
   }
@@ -94,12 +125,7 @@ final class LocalSites {
   }
 
   private RegionPath getPath(String server) {
-    String region =
-        config.get().listServers().stream()
-            .filter(each -> each.name().equals(server))
-            .map(ServerConfig::region)
-            .findFirst()
-            .orElse("");
+    String region = config.get().findServer(server).map(ServerConfig::region).orElse("");
     return pathsByRegion.computeIfAbsent(region, _ -> new RegionPath());
   }
 

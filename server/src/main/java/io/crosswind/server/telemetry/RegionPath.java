@@ -6,8 +6,10 @@ import io.crosswind.planner.estimation.ProbeScheduler;
 import io.crosswind.planner.estimation.ResultSampler;
 import io.crosswind.server.source.SaturatedTransfer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The paths from one region's servers to this gateway. Each has its own round trip, but they share
@@ -38,7 +40,7 @@ final class RegionPath {
   /**
    * Records the gateway's state; to be called several times a second.
    *
-   * @param regionServerCount the region's servers at all gateways, which share the probe budget
+   * @param regionServerCount the region's addresses at all gateways, which share the probe budget
    */
   synchronized void recordActivity(
       int regionServerCount, int statementCount, boolean isCpuSaturated) {
@@ -71,13 +73,18 @@ final class RegionPath {
     }
   }
 
-  /** Records a probe's time apart from the server's. Only one without padding is a round trip. */
-  synchronized void recordProbe(String server, int paddingByteCount, double seconds) {
+  /** Records a round trip to the address that {@code servers} share. */
+  synchronized void recordRoundTrip(List<String> servers, double seconds) {
     double nowSeconds = MonotonicClock.readSeconds();
-    if (paddingByteCount == 0) {
-      listEstimatorsOfRoute(server)
-          .forEach(path -> path.recordRoundTrip(nowSeconds, Math.max(1e-5, seconds)));
-    } else if (nowSeconds - seconds > contentionSeconds) {
+    Set<LinkEstimator> paths = new HashSet<>(listEstimatorsOfRoute(servers.getFirst()));
+    servers.forEach(server -> paths.add(getEstimator(server)));
+    paths.forEach(path -> path.recordRoundTrip(nowSeconds, Math.max(1e-5, seconds)));
+  }
+
+  /** Records the time of a probe with padding, apart from the server's. */
+  synchronized void recordPadding(String server, int paddingByteCount, double seconds) {
+    double nowSeconds = MonotonicClock.readSeconds();
+    if (nowSeconds - seconds > contentionSeconds) {
       // Another server's round trip may differ, so each gets the same delay on top of its own.
       double delaySeconds = seconds - getState(server).roundTripSeconds();
       samplers.forEach((name, sampler) ->

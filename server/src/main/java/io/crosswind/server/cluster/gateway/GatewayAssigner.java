@@ -44,6 +44,9 @@ public final class GatewayAssigner {
   private final Map<String, Long> moveDueNanos = new HashMap<>();
   private final Map<String, Long> drainStartNanos = new HashMap<>();
 
+  /** The inputs of the last plan, if it moved no server. */
+  private List<Object> settledInputs = List.of();
+
   public GatewayAssigner(ClusterState state, GossipMembership membership, LogService log) {
     this.state = state;
     this.membership = membership;
@@ -66,7 +69,12 @@ public final class GatewayAssigner {
     drainStartNanos.keySet().removeIf(node -> !membership.isDraining(node));
     List<ServerConfig> servers = membership.getConfig().listServers();
     GatewayTable current = state.getGateways();
+    List<Object> inputs = List.of(current, servers, candidates);
+    if (inputs.equals(settledInputs)) {
+      return;
+    }
     GatewayTable ideal = GatewayPlanner.planGateways(current, servers, candidates, Set.of());
+    settledInputs = ideal.version() == current.version() ? inputs : List.of();
     Set<String> movingServers =
         Maps.difference(current.assignments(), ideal.assignments()).entriesDiffering().keySet();
     moveDueNanos.keySet().retainAll(movingServers);

@@ -47,7 +47,11 @@ public final class StandbyPlanner {
       lastInputs = inputs;
       changeNanos = System.nanoTime();
       standbysByServer =
-          GatewayPlanner.planStandbys(inputs.table(), inputs.servers(), inputs.candidates());
+          inputs.servers().stream()
+                  .map(ServerConfig::name)
+                  .noneMatch(membership::allowsStandbyGateway)
+              ? Map.of()
+              : GatewayPlanner.planStandbys(inputs.table(), inputs.servers(), inputs.candidates());
     }
     boolean isViewSettled =
         System.nanoTime() - changeNanos > MIN_VIEW_AGE.toNanos()

@@ -1,5 +1,6 @@
 package io.crosswind.server.cluster.membership;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Finds out which nodes can connect to a server whose gateway has lost it. Every node tries for as
@@ -109,20 +111,29 @@ public final class ServerChecker {
                 .toList();
     probes.keySet().retainAll(servers.stream().map(ServerConfig::name).toList());
     reachability.keySet().retainAll(probes.keySet());
+    // Each handshake costs the server a process, so its databases share one.
+    Map<String, Supplier<Boolean>> handshakesByEndpoint = new HashMap<>();
     for (ServerConfig server : servers) {
       Probe probe = probes.computeIfAbsent(server.name(), _ -> new Probe());
       if (probe.check.isDone() && System.nanoTime() - probe.nextStartNanos >= 0) {
         probe.nextStartNanos = System.nanoTime() + RETRY_INTERVAL_NANOS;
         boolean isGatewayFailing = activity.unresponsiveServers().contains(server.name());
+        Supplier<Boolean> handshake =
+            handshakesByEndpoint.computeIfAbsent(
+                server.formatEndpoint(),
+                _ ->
+                    Suppliers.memoize(
+                        () -> RegionProber.measureHandshakeMillis(server).isPresent()));
         probe.check =
             CompletableFuture.runAsync(
-                () -> probeServer(server, probe, isGatewayFailing), Thread::startVirtualThread);
+                () -> probeServer(server, probe, handshake.get(), isGatewayFailing),
+                Thread::startVirtualThread);
       }
     }
   }
 
-  private void probeServer(ServerConfig server, Probe probe, boolean isGatewayFailing) {
-    boolean hasHandshake = RegionProber.measureHandshakeMillis(server).isPresent();
+  private void probeServer(
+      ServerConfig server, Probe probe, boolean hasHandshake, boolean isGatewayFailing) {
     if (!hasHandshake && !probe.hasLoginFailed) {
       probe.firstLoginNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
       probe.nextLoginNanos = probe.firstLoginNanos;

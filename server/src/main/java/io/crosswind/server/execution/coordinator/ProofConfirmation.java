@@ -1,5 +1,7 @@
 package io.crosswind.server.execution.coordinator;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.server.catalog.PendingProofs;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -22,6 +25,16 @@ import java.util.function.Predicate;
  * report of the others names that source and the time of its proof.
  */
 record ProofConfirmation(PendingProofs proofs) {
+  private static final int MAX_UNCACHED_SOURCE_COUNT = 32;
+
+  /** By the identity of {@link #mapProofs}, which queries of the same tables share. */
+  private static final Cache<Map<String, List<PartitionProof>>, Double> RECENT_PREDICTIONS =
+      Caffeine.newBuilder()
+          .weakKeys()
+          .expireAfterWrite(Duration.ofMillis(250))
+          .executor(Runnable::run)
+          .build();
+
   static ProofConfirmation start(
       AnalyzedQuery query, long maxStalenessMillis, CoordinatorServices services) {
     return new ProofConfirmation(
@@ -49,10 +62,17 @@ record ProofConfirmation(PendingProofs proofs) {
 
   /** Returns the round trip to the farthest source that a confirmation waits for. */
   static double predictSeconds(AnalyzedQuery query, CoordinatorServices services) {
+    Map<String, List<PartitionProof>> proofs = mapProofs(query, services);
+    return proofs.size() > MAX_UNCACHED_SOURCE_COUNT
+        ? RECENT_PREDICTIONS.get(proofs, _ -> predictSeconds(proofs.keySet(), services))
+        : predictSeconds(proofs.keySet(), services);
+  }
+
+  private static double predictSeconds(Set<String> sources, CoordinatorServices services) {
     ProofChecker checker = services.catalogService().getProofChecker();
     ClusterCostModel model = services.telemetry().getCostModel();
     Map<String, Double> pathSecondsByGateway = new HashMap<>();
-    for (String source : mapProofs(query, services).keySet()) {
+    for (String source : sources) {
       var primary = model.getState().servers().get(source);
       if (primary != null && !checker.isSilent(source)) {
         pathSecondsByGateway.merge(

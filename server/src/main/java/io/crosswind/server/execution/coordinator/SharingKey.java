@@ -1,5 +1,7 @@
 package io.crosswind.server.execution.coordinator;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Types;
@@ -49,6 +51,10 @@ record SharingKey(
     Map<TableName, List<StoredTable>> storedTables) {
   private static final Pattern RELATIVE_TIME = Pattern.compile("(?i)now|today|tomorrow|yesterday");
 
+  /** Keys of one catalog share these lists, so comparing them does not visit each partition. */
+  private static final Cache<LogicalTable, Optional<List<StoredTable>>> REPEATABLE_TABLES =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
   /** A partition or copy, without the statistics, which never decide a result. */
   record StoredTable(
       String source,
@@ -92,12 +98,14 @@ record SharingKey(
     Map<TableName, List<StoredTable>> storedTables = new HashMap<>();
     for (Relation.Scan scan : Relations.listScans(query.relation())) {
       LogicalTable table = query.catalog().tables().get(scan.table());
-      if (table == null
-          || scan.sample() != null
-          || !storedTables.computeIfAbsent(scan.table(), _ -> listStoredTables(table)).stream()
-              .allMatch(StoredTable::isRepeatable)) {
+      Optional<List<StoredTable>> repeatable =
+          table == null || scan.sample() != null
+              ? Optional.empty()
+              : REPEATABLE_TABLES.get(table, SharingKey::findRepeatableTables);
+      if (repeatable.isEmpty()) {
         return Optional.empty();
       }
+      storedTables.put(scan.table(), repeatable.get());
     }
     ClockDependency dependency =
         ClockDependency.classifyQuery(query.relation(), query.nextVariableId());
@@ -149,10 +157,15 @@ record SharingKey(
         });
   }
 
-  private static List<StoredTable> listStoredTables(LogicalTable table) {
-    return Stream.concat(
-            table.partitions().stream().map(each -> new StoredTable(each.table(), each.values())),
-            table.copies().stream().map(copy -> new StoredTable(copy, List.of())))
-        .toList();
+  private static Optional<List<StoredTable>> findRepeatableTables(LogicalTable table) {
+    List<StoredTable> tables =
+        Stream.concat(
+                table.partitions().stream()
+                    .map(each -> new StoredTable(each.table(), each.values())),
+                table.copies().stream().map(copy -> new StoredTable(copy, List.of())))
+            .toList();
+    return tables.stream().allMatch(StoredTable::isRepeatable)
+        ? Optional.of(tables)
+        : Optional.empty();
   }
 }

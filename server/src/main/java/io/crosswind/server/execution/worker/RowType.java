@@ -36,8 +36,20 @@ public record RowType(TableName relation, List<String> columns) {
   /** Returns the row types that {@code stageText} names, each after those of its columns. */
   static List<RowType> listUsedTypes(String stageText, Catalog catalog) {
     SequencedSet<RowType> types = new LinkedHashSet<>();
-    collectTypes(stageText, catalog, types);
+    if (mayHaveQualifiedName(stageText)) {
+      collectTypes(stageText, catalog, types);
+    }
     return List.copyOf(types);
+  }
+
+  /** Spares most stages {@link #TYPE_NAME}, which is tried at each character. */
+  private static boolean mayHaveQualifiedName(String text) {
+    for (int index = text.indexOf('.'); index >= 0; index = text.indexOf('.', index + 1)) {
+      if (index + 1 < text.length() && !Character.isDigit(text.charAt(index + 1))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static Optional<RowType> findType(TableName relation, Catalog catalog) {

@@ -16,7 +16,6 @@ import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.execution.stream.StreamChunk;
 import io.crosswind.server.execution.stream.StreamSender;
 import io.crosswind.server.query.SnapshotReport;
-import io.crosswind.server.source.ServerActivity;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,7 +24,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Routes the messages of every execution that has work on this node. */
@@ -133,10 +131,7 @@ public final class Worker implements AutoCloseable {
     Map<String, Long> ageMillisByServer = new HashMap<>();
     executions.values().forEach(execution -> execution.addSnapshotAges(ageMillisByServer));
     return new GatewayActivity(
-        services.gateway().listOwnedServers().stream()
-            .filter(server -> !server.isReachable())
-            .map(ServerActivity::server)
-            .collect(Collectors.toSet()),
+        services.gateway().listUnresponsiveServers(),
         ageMillisByServer,
         services.gateway().listConnectedServers());
   }
@@ -147,7 +142,7 @@ public final class Worker implements AutoCloseable {
     if (!executions.isEmpty()) {
       services
           .gateway()
-          .listOwnedServers()
+          .listBusyServers()
           .forEach(server -> {
             secondsByServer.put(server.server(), server.drainRate().stallSeconds());
             longSecondsByServer.put(server.server(), server.drainRate().longStallSeconds());

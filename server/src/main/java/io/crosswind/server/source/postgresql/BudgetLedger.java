@@ -1,6 +1,7 @@
 package io.crosswind.server.source.postgresql;
 
 import com.google.common.hash.Hashing;
+import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.scheduling.ConnectionBudget;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 
 /**
  * Exchanges claims on a server's connection budget through the server itself. A session publishes
@@ -38,9 +40,9 @@ final class BudgetLedger {
             SELECT 2 * rolconnlimit::bigint FROM pg_roles
             WHERE rolname = session_user AND rolconnlimit >= 0 AND NOT rolsuper) END),
         sign(pid - pg_backend_pid()), split_part(application_name, ' ', 4),
-        (application_name ~ $2)::int::bigint
+        (split_part(application_name, ' ', 2) = ANY ($2::text[]))::int::bigint
       FROM pg_stat_get_activity(NULL)
-      WHERE pid = pg_backend_pid() OR application_name ~ $1\
+      WHERE pid = pg_backend_pid() OR application_name LIKE $1\
       """;
 
   /**
@@ -50,6 +52,9 @@ final class BudgetLedger {
    *     Their claims are not among {@code otherClaims}.
    */
   record Reading(int serverMaxConnections, List<Claim> otherClaims, int rank, int siblingCount) {}
+
+  /** At the server, a regular expression would take 10 microseconds for each of its backends. */
+  private static final Pattern CLAIM_PATTERN = Pattern.compile("[0-9a-f]+(:[0-9]{1,5}){3}");
 
   private final ControlConnection control;
   private final Fence fence;
@@ -109,8 +114,8 @@ final class BudgetLedger {
         .submitCommand(
             Command.of(
                     READ_SQL,
-                    "^crosswind [0-9a-f]+ [0-9]+ %s(:[0-9]{1,5}){3} control$".formatted(clusterTag),
-                    fence.formatSiblingRegex())
+                    "crosswind % % " + clusterTag + ":% control",
+                    ArrayLiterals.encodeStrings(fence.listSiblingTags()))
                 .withCaching())
         .thenApply(result -> parseReading(result, claim.isAdmitted()));
   }
@@ -120,6 +125,9 @@ final class BudgetLedger {
     int rank = 0;
     int siblingCount = 0;
     for (CommandResult.Row row : result.getRows()) {
+      if (!CLAIM_PATTERN.matcher(row.getString(2)).matches()) {
+        continue;
+      }
       double order = row.getDouble(1);
       if (row.getLong(3) != 0) {
         siblingCount += parseClaim(row.getString(2)).reservedCount();

@@ -57,7 +57,10 @@ final class ExporterPool {
     this.session = session;
     this.sessionToken = sessionToken;
     ServerConfig server = session.getServer();
-    firstExporter = session.canShareSnapshots() ? new SnapshotExporter(control, server) : null;
+    firstExporter =
+        session.canShareSnapshots()
+            ? new SnapshotExporter(control, server, session.hasManySessions())
+            : null;
     exportCounter =
         Metrics.counter("crosswind.source.snapshots", "server", server.name(), "kind", "exported");
     shareCounter =
@@ -130,7 +133,7 @@ final class ExporterPool {
         new SecondControl(
             control,
             connection.getProcessId(),
-            new SnapshotExporter(control, session.getServer()),
+            new SnapshotExporter(control, session.getServer(), session.hasManySessions()),
             token,
             List.of(
                 token.onCancel(() -> sessionToken.cancel(token.findReason().orElseThrow())),

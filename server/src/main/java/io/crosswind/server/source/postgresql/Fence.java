@@ -111,9 +111,12 @@ final class Fence {
     ownership = newOwnership;
   }
 
-  /** Matches the names of the other nodes' connections to this source. */
-  String formatSiblingRegex() {
-    return "^" + formatPrefixRegex(key -> !key.equals(ownership.nodeKey()));
+  /** Returns the second words of the names of the other nodes' connections to this source. */
+  List<String> listSiblingTags() {
+    return ownership.clusterNodeKeys().stream()
+        .filter(key -> !key.equals(ownership.nodeKey()))
+        .map(key -> formatTag(key, server))
+        .toList();
   }
 
   /** Matches no connection if {@code nodeFilter} rejects all node keys. */

@@ -2,6 +2,7 @@ package io.crosswind.server.source.postgresql;
 
 import static io.crosswind.server.scheduling.ConnectionBudget.MIN_SESSION_CONNECTION_COUNT;
 
+import com.google.common.collect.Comparators;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -189,7 +190,7 @@ final class PoolSizer {
         Claim claim = createClaim();
         exchangeClaims(claim);
         resizeControls();
-        sleeper.sleep(isSettled(claim) ? SETTLED_INTERVAL : BORROWING_INTERVAL);
+        sleeper.sleep(chooseInterval(claim));
       }
     } catch (RuntimeException failure) {
       sessionToken.cancel(QueryError.fromThrowable(failure));
@@ -271,6 +272,7 @@ final class PoolSizer {
     int guaranteedCount = budget.getGuaranteedCount();
     boolean hasPermanentControl =
         session.canShareSnapshots()
+            && !budget.settings().hasManySessions()
             && guaranteedCount >= MIN_CONNECTIONS_WITH_SECOND_CONTROL
             && connectionLimit >= MIN_CONNECTIONS_WITH_SECOND_CONTROL;
     boolean reservesControl =
@@ -281,7 +283,7 @@ final class PoolSizer {
         Math.max(1, connectionLimit - (reservesControl ? 2 : exporters.countControls()));
     int guaranteedWorkerCount = guaranteedCount - (hasPermanentControl ? 2 : 1);
     int spareLimit = Math.min(workerCount, guaranteedWorkerCount);
-    if (isIdle) {
+    if (isIdle || budget.settings().hasManySessions()) {
       spareLimit = Math.min(spareLimit, session.isFar() ? FAR_IDLE_COUNT : NEAR_IDLE_COUNT);
     }
     workers.resizePool(
@@ -331,8 +333,17 @@ final class PoolSizer {
     return !isFrozen && connectionLimit < computeTargetCount(budget);
   }
 
-  private synchronized boolean isSettled(Claim claim) {
-    return System.nanoTime() - startNanos > STARTUP_NANOS
+  /** Each reading has a row for every session, so their cost would otherwise be quadratic. */
+  private synchronized Duration chooseInterval(Claim claim) {
+    int factor =
+        Math.ceilDiv(budget.settings().sessionCount(), ConnectionBudget.MANY_SESSION_COUNT);
+    return isSettled(claim)
+        ? SETTLED_INTERVAL.multipliedBy(factor)
+        : Comparators.min(SETTLED_INTERVAL, BORROWING_INTERVAL.multipliedBy(factor));
+  }
+
+  private boolean isSettled(Claim claim) {
+    return (budget.settings().hasManySessions() || System.nanoTime() - startNanos > STARTUP_NANOS)
         && !isBelowTarget()
         && (ledger.getMode() == Mode.STANDBY ? connectionLimit : siblingCount)
             <= budget.getStandbyCount()

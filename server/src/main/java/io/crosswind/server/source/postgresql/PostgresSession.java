@@ -77,6 +77,7 @@ final class PostgresSession implements ServerSession {
   private final PoolSizer poolSizer;
   private final SpoolFactory spoolFactory;
   private final LoginState loginState;
+  private final boolean hasManySessions;
   private final Map<TableName, TableAccess> accessByTable = new ConcurrentHashMap<>();
 
   /** The tables and column types of results that have lately exceeded a single batch. */
@@ -95,6 +96,7 @@ final class PostgresSession implements ServerSession {
       Duration stallTimeout,
       CancellationToken sessionToken) {
     this.spoolFactory = spoolFactory;
+    hasManySessions = poolOptions.settings().hasManySessions();
     this.server = server;
     this.connector = connector;
     this.loginVerifier = loginVerifier;
@@ -127,7 +129,14 @@ final class PostgresSession implements ServerSession {
             exporters,
             poolOptions,
             sessionToken);
-    statementMonitor = new StatementMonitor(monitorControl, server.name());
+    statementMonitor =
+        new StatementMonitor(
+            monitorControl,
+            server.name(),
+            hasManySessions
+                ? new StatementMonitor.SharingKey(
+                    loginState.instance(), server.formatEndpoint(), server.url().user())
+                : null);
   }
 
   static PostgresSession open(
@@ -430,6 +439,11 @@ final class PostgresSession implements ServerSession {
   /** Returns whether the connections pass through a pooler. */
   boolean isPooled() {
     return monitorControl.isPooled();
+  }
+
+  /** See {@link ConnectionBudget.Settings#hasManySessions}; as of the login. */
+  boolean hasManySessions() {
+    return hasManySessions;
   }
 
   boolean isFar() {

@@ -26,8 +26,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread safety: {@link ExporterPool} holds its lock during every call.
  */
 final class SnapshotExporter implements LeaseCounter {
-  /** The gates of this many future exports are always locked. */
   private static final int GATE_COUNT = 16;
+
+  /** Each gate is a row of {@code pg_locks}, which all sessions of the server read. */
+  private static final int SHARED_SERVER_GATE_COUNT = 4;
 
   /** The columns of a {@link SnapshotReport}. */
   static final String REPORT_COLUMNS =
@@ -42,6 +44,9 @@ final class SnapshotExporter implements LeaseCounter {
           + ", pg_export_snapshot(), pg_try_advisory_lock($1::int, $2::int), pg_advisory_unlock($1::int, $3::int)";
   private static final Pattern IDENTIFIER_PATTERN =
       Pattern.compile("([0-9A-F]{8})-([0-9A-F]{8})-\\d+");
+
+  /** The gates of this many future exports are always locked. */
+  private final int gateCount;
 
   private final ControlConnection control;
   private final ServerConfig server;
@@ -69,7 +74,8 @@ final class SnapshotExporter implements LeaseCounter {
       CompletableFuture<ExportedSnapshot> confirmation) {}
 
   /** Locks the first gates, and learns the counters from a first export. */
-  SnapshotExporter(ControlConnection control, ServerConfig server) {
+  SnapshotExporter(ControlConnection control, ServerConfig server, boolean hasManySessions) {
+    gateCount = hasManySessions ? SHARED_SERVER_GATE_COUNT : GATE_COUNT;
     this.control = control;
     this.server = server;
     var _ =
@@ -77,7 +83,7 @@ final class SnapshotExporter implements LeaseCounter {
             Command.of(
                 "SELECT count(pg_try_advisory_lock($1::int, generate_series)) FROM generate_series(0, $2::int)",
                 gateKey,
-                Integer.toString(GATE_COUNT - 1)));
+                Integer.toString(gateCount - 1)));
     exportSnapshot();
     removeLease();
   }
@@ -103,10 +109,7 @@ final class SnapshotExporter implements LeaseCounter {
     CompletableFuture<CommandResult> result =
         control.submitInTransaction(
             Command.of(
-                    EXPORT_SQL,
-                    gateKey,
-                    Integer.toString(gate + GATE_COUNT),
-                    Integer.toString(gate))
+                    EXPORT_SQL, gateKey, Integer.toString(gate + gateCount), Integer.toString(gate))
                 .withCaching());
     long transactionCount = control.getTransactionCount();
     Counters known = counters;

@@ -1,12 +1,16 @@
 package io.crosswind.server.source.postgresql;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Maps;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.PacedRounds;
 import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.source.SaturatedTransfer;
+import io.crosswind.server.source.ServerInstance;
 import io.crosswind.server.source.SourceErrors;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
@@ -14,11 +18,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Watches statements that have run for a while. It aborts one whose lock blocks another session,
@@ -27,6 +35,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class StatementMonitor {
   private static final long MIN_AGE_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int MAX_PENDING_SAMPLE_COUNT = 3;
   private static final long MAX_ANSWER_DELAY_NANOS = Duration.ofMillis(300).toNanos();
 
   /** A function that sets its own {@code lock_timeout} may wait longer for an advisory lock. */
@@ -51,13 +60,26 @@ final class StatementMonitor {
         SELECT unnest(pg_blocking_pids(pid)) FROM pg_locks WHERE NOT granted AND locktype = 'relation')\
       """;
 
+  private static final double SHARED_SAMPLES_PER_SECOND = 6;
+
+  /** A sample reads all backends and locks of the server, so many databases share each one. */
+  private static final LoadingCache<SharingKey, PacedRounds<SampleRequest, List<CommandResult.Row>>>
+      SHARED_ROUNDS =
+          Caffeine.newBuilder()
+              .weakValues()
+              .executor(Runnable::run)
+              .build(
+                  _ -> new PacedRounds<>(SHARED_SAMPLES_PER_SECOND, StatementMonitor::startRound));
+
   private final ControlConnection control;
+  private final @Nullable PacedRounds<SampleRequest, List<CommandResult.Row>> sharedRounds;
   private final Counter abortCounter;
   private final Set<WorkerLease> leases = ConcurrentHashMap.newKeySet();
 
   /** The workers that may keep locks between statements. */
   private final Set<Worker> heldWorkers = ConcurrentHashMap.newKeySet();
 
+  private final AtomicInteger pendingSampleCount = new AtomicInteger();
   private final Sleeper sleeper = new Sleeper();
 
   /** The bytes of the current interval that were received by leases that have since closed. */
@@ -67,7 +89,25 @@ final class StatementMonitor {
   private List<WorkerLease> lastBlocked = List.of();
   private long lastSampleNanos;
 
-  StatementMonitor(ControlConnection control, String server) {
+  private record SampleRequest(ControlConnection control, Set<String> processIds) {
+    CompletableFuture<List<CommandResult.Row>> readRows() {
+      return control
+          .submitCommand(
+              Command.of(
+                      SAMPLE_SQL,
+                      ArrayLiterals.encodeStrings(processIds),
+                      Connector.LOCK_TIMEOUT.toString())
+                  .withCaching())
+          .thenApply(CommandResult::getRows);
+    }
+  }
+
+  /** Sessions with equal keys can see each other's backends. */
+  record SharingKey(ServerInstance instance, String endpoint, String role) {}
+
+  /** {@code sharingKey} is null if the session sends its own samples. */
+  StatementMonitor(ControlConnection control, String server, @Nullable SharingKey sharingKey) {
+    sharedRounds = sharingKey == null ? null : SHARED_ROUNDS.get(sharingKey);
     this.control = control;
     abortCounter = Metrics.counter("crosswind.source.lock.aborts", "server", server);
   }
@@ -127,17 +167,36 @@ final class StatementMonitor {
       // Answers share the path with the rows, so those are stalled too.
       leasesByProcessId.values().forEach(lease -> lease.getListener().recordSample(true));
     }
-    if (!leasesByProcessId.isEmpty()) {
+    // On a slow server, queued samples would delay the statements further.
+    if (!leasesByProcessId.isEmpty() && pendingSampleCount.get() < MAX_PENDING_SAMPLE_COUNT) {
+      pendingSampleCount.incrementAndGet();
+      var request = new SampleRequest(control, leasesByProcessId.keySet());
       var _ =
-          control
-              .submitCommand(
-                  Command.of(
-                          SAMPLE_SQL,
-                          ArrayLiterals.encodeStrings(leasesByProcessId.keySet()),
-                          Connector.LOCK_TIMEOUT.toString())
-                      .withCaching())
-              .thenAccept(result -> applySamples(leasesByProcessId, result.getRows()));
+          (sharedRounds == null ? request.readRows() : readSharedRows(sharedRounds, request))
+              .whenComplete((_, _) -> pendingSampleCount.decrementAndGet())
+              .thenAccept(rows -> applySamples(leasesByProcessId, rows));
     }
+  }
+
+  /** Whether a lock wait has timed out depends on the functions of the statement's own database. */
+  private static CompletableFuture<List<CommandResult.Row>> readSharedRows(
+      PacedRounds<SampleRequest, List<CommandResult.Row>> rounds, SampleRequest request) {
+    return rounds
+        .requestResult(request)
+        .thenCompose(rows ->
+            rows.stream()
+                    .anyMatch(
+                        row -> row.getBoolean(5) && request.processIds().contains(row.getString(0)))
+                ? request.readRows()
+                : CompletableFuture.completedFuture(rows));
+  }
+
+  private static Map<SampleRequest, CompletableFuture<List<CommandResult.Row>>> startRound(
+      Set<SampleRequest> requests) {
+    Set<String> processIds = new HashSet<>();
+    requests.forEach(request -> processIds.addAll(request.processIds()));
+    var rows = new SampleRequest(requests.iterator().next().control(), processIds).readRows();
+    return Maps.toMap(requests, _ -> rows);
   }
 
   /** A backend without a row is idle: its statement or the rest of its result is on the path. */

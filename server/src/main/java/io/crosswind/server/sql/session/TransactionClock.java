@@ -5,6 +5,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.rules.ClockBinder;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.PartitionSummary;
 import io.crosswind.planner.schema.QueryClock;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
@@ -55,11 +56,14 @@ final class TransactionClock {
         && !(table.isHeap() || traits.isPartitioned() || traits.isInheritanceParent());
   }
 
+  /** {@code condition} must imply that the table reads the clock. */
   private static Optional<TableName> findTable(
       AnalyzedQuery query, Catalog catalog, Predicate<SourceTable> condition) {
     return query.tables().stream()
         .filter(name ->
             Optional.ofNullable(catalog.tables().get(name)).stream()
+                .filter(table ->
+                    PartitionSummary.of(table).traits().stream().anyMatch(TableTraits::readsClock))
                 .flatMap(table -> table.partitions().stream())
                 .anyMatch(partition -> condition.test(partition.table())))
         .findFirst();

@@ -1,4 +1,4 @@
-package io.crosswind.server.catalog;
+package io.crosswind.server.concurrent;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,23 +13,28 @@ import java.util.function.Function;
  * Gives each caller the result of a round that starts after its call. Rounds may overlap, and start
  * at a bounded rate; all callers in the meantime share the next. Below that rate no caller waits.
  */
-final class PacedRounds<K, V> {
+public final class PacedRounds<K, V> {
   private final RateLimiter rateLimiter;
   private final Function<Set<K>, Map<K, CompletableFuture<V>>> roundStarter;
   private Map<K, CompletableFuture<V>> nextResults = new HashMap<>();
 
   /** {@code roundStarter} returns one future for each key. */
-  PacedRounds(
+  public PacedRounds(
       double maxRoundsPerSecond, Function<Set<K>, Map<K, CompletableFuture<V>>> roundStarter) {
     rateLimiter = RateLimiter.create(maxRoundsPerSecond);
     this.roundStarter = roundStarter;
   }
 
-  synchronized CompletableFuture<V> requestResult(K key) {
+  public synchronized CompletableFuture<V> requestResult(K key) {
     if (nextResults.isEmpty()) {
       Thread.startVirtualThread(this::runRound);
     }
     return nextResults.computeIfAbsent(key, _ -> new CompletableFuture<>());
+  }
+
+  /** Applies from the round after the next. */
+  public void setMaxRate(double maxRoundsPerSecond) {
+    rateLimiter.setRate(maxRoundsPerSecond);
   }
 
   private void runRound() {
