@@ -22,6 +22,7 @@
     <test.jvm.options/>
     <jackson.version>2.23.0</jackson.version>
     <picocli.version>4.7.7</picocli.version>
+    <mariadb.version>3.5.6</mariadb.version>
     <pgjdbc.version>42.7.15</pgjdbc.version>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:MissingSummary:OFF -Xep:ArrayRecordComponent:OFF</errorprone.options>
   </properties>

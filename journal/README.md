@@ -76,6 +76,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [One connection budget for each server instance](source-connection-budget.md)
 - [Detecting DDL under a snapshot](source-ddl-checks.md)
+- [MySQL and MariaDB sources](source-mysql.md)
 - [Fencing gateways, and noticing restarts](source-fencing.md)
 - [A standby gateway that is logged in](source-standby-gateway.md)
 - [A long scan outlives its gateway](execution-checkpoints.md)

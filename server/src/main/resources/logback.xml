@@ -7,6 +7,8 @@
     </encoder>
   </appender>
   <logger name="org.apache.ratis" level="${CROSSWIND_LIBRARY_LOG_LEVEL:-ERROR}"/>
+  <!-- It would log every error of a server, which may quote a stored value. -->
+  <logger name="org.mariadb.jdbc" level="OFF"/>
   <logger name="io.netty.util.internal.MacAddressUtil" level="ERROR"/>
   <logger name="io.crosswind" level="${CROSSWIND_LOG_LEVEL:-INFO}"/>
   <root level="${CROSSWIND_LIBRARY_LOG_LEVEL:-WARN}">

@@ -5,6 +5,7 @@ import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.plan.KeyedScan;
 import io.crosswind.planner.schema.ValueType;
 import java.util.List;
+import java.util.Optional;
 
 /** The SQL and the abilities of one kind of source. */
 public interface Dialect {
@@ -55,4 +56,13 @@ public interface Dialect {
   default String describeObstacle(Scalar scalar, String source) {
     return "the source's SQL has no exact equivalent";
   }
+
+  /** Returns whether the values from {@code source} depend on its own time zone database. */
+  boolean hasTimeZoneRules(String source);
+
+  /**
+   * Returns a weaker condition that {@code source} may evaluate if it cannot evaluate {@code
+   * condition}.
+   */
+  Optional<Scalar> findImpliedCondition(Scalar condition, String source);
 }

@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -151,6 +152,16 @@ public final class PostgresDialect implements Dialect {
       }
     }
     return String.join("; ", obstacles);
+  }
+
+  @Override
+  public boolean hasTimeZoneRules(String source) {
+    return true;
+  }
+
+  @Override
+  public Optional<Scalar> findImpliedCondition(Scalar condition, String source) {
+    return Optional.empty();
   }
 
   /** A source checks a domain's constraints, which the NULL of an outer join need not satisfy. */

@@ -151,6 +151,14 @@ public final class LocalityRewriter {
     for (Scalar conjunct : Scalars.listConjuncts(filter.condition())) {
       (locator.isLocal(new Filter(filter.input(), conjunct)) ? pushed : remaining).add(conjunct);
     }
+    List<Scalar> earlier =
+        filter.input() instanceof Filter(_, var condition)
+            ? Scalars.listConjuncts(condition)
+            : List.of();
+    remaining.stream()
+        .flatMap(conjunct -> locator.listImpliedConditions(filter.input(), conjunct).stream())
+        .filter(implied -> !pushed.contains(implied) && !earlier.contains(implied))
+        .forEach(pushed::add);
     Relation relation = Relations.filter(filter.input(), pushed);
     List<Scalar> residual = new ArrayList<>();
     for (Scalar conjunct : remaining) {

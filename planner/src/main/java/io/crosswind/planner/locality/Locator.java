@@ -93,6 +93,19 @@ public final class Locator {
         && sources.stream().allMatch(source -> dialect.canEvaluateOperator(operator, source));
   }
 
+  /**
+   * Returns the conjuncts of a weaker {@code condition} that the sources of {@code input} evaluate.
+   */
+  List<Scalar> listImpliedConditions(Relation input, Scalar condition) {
+    return findLocation(input).stream()
+        .flatMap(location -> location.sources().stream())
+        .flatMap(source -> dialect.findImpliedCondition(condition, source).stream())
+        .limit(1)
+        .filter(implied -> isLocal(new Filter(input, implied)))
+        .flatMap(implied -> Scalars.listConjuncts(implied).stream())
+        .toList();
+  }
+
   /** Returns the common tables that the subtree reads and does not define. */
   public Set<Integer> listFreeTables(Relation relation) {
     Set<Integer> tables = freeTables.get(relation);

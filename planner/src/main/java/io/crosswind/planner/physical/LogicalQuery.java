@@ -17,7 +17,6 @@ import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.cardinality.RelationEstimator;
 import io.crosswind.planner.dataflow.Capabilities;
 import io.crosswind.planner.dialect.Dialect;
-import io.crosswind.planner.dialect.PostgresDialect;
 import io.crosswind.planner.locality.LocalityRewriter;
 import io.crosswind.planner.locality.Locator;
 import io.crosswind.planner.plan.JavaSupport;
@@ -71,7 +70,7 @@ public final class LogicalQuery implements Capabilities {
     allocator =
         original == null ? new VariableAllocator(request.nextVariableId()) : original.allocator;
     normalized = original == null ? Normalizer.normalize(request, allocator) : original.normalized;
-    dialect = new PostgresDialect(request);
+    dialect = new SourceDialects(request, Relations.listScans(normalized));
     javaSupport = new JavaSupport(request.settings(), request.catalog().locale());
     locator = new Locator(request.catalog(), dialect, this::isPushdownEnabled);
     estimator = original == null ? new RelationEstimator(request.catalog()) : original.estimator;
@@ -87,7 +86,11 @@ public final class LogicalQuery implements Capabilities {
             && settings.equals(settings.toPortable())
             && sources.stream().allMatch(dialect::printsSessionText)
             && (!hasTimestampsWithZone(normalized)
-                || request.timeZones().agreeOn(List.copyOf(sources), settings.timeZone()));
+                || request
+                    .timeZones()
+                    .agreeOn(
+                        sources.stream().filter(dialect::hasTimeZoneRules).toList(),
+                        settings.timeZone()));
     Rule splitting = Rule.of("SplitDisjunctions", new DisjunctionSplitter(this)::splitDisjunctions);
     Relation reduced = new WideColumns(this).reduceTransfers(normalized);
     root = groupByLocation(RuleTrace.NONE.applyRule(splitting, reduced));

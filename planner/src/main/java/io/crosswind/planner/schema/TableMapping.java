@@ -2,6 +2,7 @@ package io.crosswind.planner.schema;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,4 +34,9 @@ public record TableMapping(
    * both components are.
    */
   public record Origin(@Nullable String storedName, @Nullable String lossMessage) {}
+
+  /** A stored mapping may lack {@code origins}. */
+  public TableMapping {
+    origins = Objects.requireNonNullElse(origins, Map.of());
+  }
 }

@@ -72,7 +72,7 @@ final class SessionTrial {
     return new SourceStatement(
         "SELECT 1",
         schema.tables().stream()
-            .filter(table -> !table.traits().isView())
+            .filter(table -> !table.traits().isView() && table.traits().isDeterministic())
             .limit(1)
             .map(table -> new TableVersion(table.name(), table.definitionHash(), table.traits()))
             .toList(),

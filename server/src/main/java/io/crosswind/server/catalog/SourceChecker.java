@@ -9,13 +9,13 @@ import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.SqlDialect;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.lexer.SqlLexer;
-import io.crosswind.server.source.PartitionGuard;
 import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.SourceDriver;
 import io.crosswind.server.source.SourceSchema;
@@ -201,7 +201,8 @@ public final class SourceChecker {
                       schema.tables().size()));
     }
     List<String> warnings = new ArrayList<>(inspection.warnings());
-    if (!Locales.hasLocale(schema, catalog.locale())) {
+    if (schema.environment().dialect() == SqlDialect.POSTGRESQL
+        && !Locales.hasLocale(schema, catalog.locale())) {
       warnings.add(
           "its encoding or collation is not UTF8, %s, so text is sorted and ranged at the nodes"
               .formatted(Locales.describeLocale(catalog.locale())));
@@ -290,8 +291,18 @@ public final class SourceChecker {
                   .formatted(
                       table.trustsValues() ? "queries skip it on trust" : "no query skips it",
                       stored.traits().isView() ? "Add this to the table behind it:" : "Run there:",
-                      PartitionGuard.formatConstraint(
-                          stored.name(), expression, partition.values())));
+                      inspections
+                          .driver()
+                          .formatProof(
+                              config
+                                  .findSource(partition.source())
+                                  .orElseThrow()
+                                  .servers()
+                                  .getFirst(),
+                              schema,
+                              stored,
+                              expression,
+                              partition.values())));
     }
   }
 

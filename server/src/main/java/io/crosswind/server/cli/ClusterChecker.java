@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.SqlDialect;
 import io.crosswind.server.catalog.CheckReport;
 import io.crosswind.server.catalog.SourceChecker;
 import io.crosswind.server.config.CertificateAuthority;
@@ -19,7 +20,7 @@ import io.crosswind.server.local.process.LocalOptions;
 import io.crosswind.server.security.Grant;
 import io.crosswind.server.security.IdentityProviders;
 import io.crosswind.server.security.UsersFile;
-import io.crosswind.server.source.postgresql.PostgresDriver;
+import io.crosswind.server.source.routing.RoutingDriver;
 import io.crosswind.server.sql.view.SchemaChecker;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
@@ -46,7 +47,7 @@ final class ClusterChecker {
     checkIdentityProviders(config.security(), report);
     checkNativeLibrary(report);
     Catalog catalog =
-        new SourceChecker(new PostgresDriver(System::getenv), config, report).checkSources();
+        new SourceChecker(new RoutingDriver(System::getenv), config, report).checkSources();
     Path directory = Files.createTempDirectory("crosswind-check");
     // Under root, PostgreSQL runs as another user.
     directory.toFile().setExecutable(true, false);
@@ -73,7 +74,8 @@ final class ClusterChecker {
     imported
         .sources()
         .forEach((name, source) -> {
-          if (source.majorVersion() > localVersion) {
+          if (source.environment().dialect() == SqlDialect.POSTGRESQL
+              && source.majorVersion() > localVersion) {
             report.addError(
                 ("source \"%s\" is PostgreSQL %d, but the private PostgreSQL is %d; install version %2$d"
                         + " or later on every node, or name it in postgres.bin_dir")

@@ -9,7 +9,7 @@ import io.crosswind.server.config.ConfigException;
 import io.crosswind.server.config.ConfigFile;
 import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.SecurityConfig;
-import io.crosswind.server.source.postgresql.PostgresDriver;
+import io.crosswind.server.source.routing.RoutingDriver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,7 +81,7 @@ final class InitCommand implements Callable<Integer> {
       arity = "1..*",
       paramLabel = "[NAME[@REGION]=]URL",
       description =
-          "A source, as postgresql://USER@HOST[:PORT]/DATABASE. NAME defaults to the database's name. With * in DATABASE, each matching database of the server is a source, and NAME is that of their group.")
+          "A source, as postgresql://USER@HOST[:PORT]/DATABASE, or the same with mysql://. NAME defaults to the database's name. With * in DATABASE, each matching database of the server is a source, and NAME is that of their group.")
   private List<String> sourceArguments = List.of();
 
   @Override
@@ -91,7 +91,7 @@ final class InitCommand implements Callable<Integer> {
     }
     Map<String, Object> document = new LinkedHashMap<>();
     document.put("nodes", describeNodes());
-    var driver = new PostgresDriver(System::getenv);
+    var driver = new RoutingDriver(System::getenv);
     List<SourceArguments.Source> sources =
         new SourceArguments(
                 driver,

@@ -37,9 +37,6 @@ record SourceArguments(
   private static final Pattern WILDCARD_URL_PATTERN =
       Pattern.compile("(?<server>[^/]*//[^/]*/)[^/?]*\\*[^/?]*(?<parameters>(\\?.*)?)");
 
-  /** Any login needs a database, and every server starts with this one. */
-  private static final String MAINTENANCE_DATABASE = "postgres";
-
   /** {@code name} is that of the source or, for a pattern, of its group. */
   record Argument(@Nullable String name, String region, String value) {}
 
@@ -86,6 +83,7 @@ record SourceArguments(
       return List.of(
           new Source(name, argument.region(), argument.value(), getDefaultPassword(), null));
     }
+    String maintenanceDatabase = parseUrl(argument.value()).protocol().getMaintenanceDatabase();
     String stem = database.replaceAll("[^\\w]+", "_").replaceAll("^_+|_+$", "");
     String groupName =
         Objects.requireNonNullElse(argument.name(), stem.isEmpty() ? "databases" : stem);
@@ -102,9 +100,9 @@ record SourceArguments(
                 .map(Pattern::quote)
                 .collect(Collectors.joining(".*")));
     List<Source> sources =
-        listDatabases(parseUrl(formatUrl.apply(MAINTENANCE_DATABASE)), password).stream()
+        listDatabases(parseUrl(formatUrl.apply(maintenanceDatabase)), password).stream()
             .filter(
-                name -> namePattern.matcher(name).matches() && !name.equals(MAINTENANCE_DATABASE))
+                name -> namePattern.matcher(name).matches() && !name.equals(maintenanceDatabase))
             .map(name ->
                 new Source(
                     name.replaceAll("[^\\w.-]", "_"),

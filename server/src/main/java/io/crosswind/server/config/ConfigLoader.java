@@ -191,6 +191,12 @@ public final class ConfigLoader {
       replica.checkKeys(
           "name", "region", "url", "password_env", "password_file", "max_connections");
       servers.add(parseServer(replica, replica, parseDefaults(replica, defaults), primary));
+      if (!servers.stream().allMatch(server -> server.url().protocol().hasStandbys())) {
+        throw replica
+            .getValue("url")
+            .createError(
+                "only a PostgreSQL source can have replicas, and they must be PostgreSQL servers");
+      }
       if (!servers.getLast().url().database().equals(primary.url().database())) {
         throw replica
             .getValue("url")

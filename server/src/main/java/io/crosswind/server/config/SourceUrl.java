@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A parsed {@code postgresql://USER@HOST:PORT,.../DATABASE?NAME=VALUE&...} URL, whose parameters
- * are libpq's.
+ * are libpq's, or a {@code mysql://} URL with one host and the parameters for TLS.
  *
  * @param sslMode a libpq mode, or null if the URL has none
  * @param allowedAuthMethods the methods that {@code require_auth} allows, or null if the URL has
@@ -36,14 +36,14 @@ public record SourceUrl(
     @Nullable List<String> allowedAuthMethods,
     @Nullable String targetSessionAttrs,
     @Nullable String sslCert,
-    @Nullable String sslKey) {
-  private static final int DEFAULT_PORT = 5432;
+    @Nullable String sslKey,
+    Protocol protocol) {
   private static final int MAX_HOST_COUNT = 16;
   private static final String SYNTAX_ERROR =
-      "expected postgresql://USER@HOST[:PORT][,HOST[:PORT]...]/DATABASE";
+      "expected postgresql://USER@HOST[:PORT][,HOST[:PORT]...]/DATABASE or mysql://USER@HOST[:PORT]/DATABASE";
   private static final Pattern URL_PATTERN =
       Pattern.compile(
-          "postgres(?:ql)?://(?<user>[^/?]+)@(?<hosts>[^/?@]+)/(?<database>[^/?]+)(?:\\?(?<parameters>.*))?",
+          "(?:postgres(?:ql)?|(?<mysql>mysql))://(?<user>[^/?]+)@(?<hosts>[^/?@]+)/(?<database>[^/?]+)(?:\\?(?<parameters>.*))?",
           Pattern.CASE_INSENSITIVE);
   private static final Pattern HOST_PATTERN =
       Pattern.compile(
@@ -56,6 +56,7 @@ public record SourceUrl(
   private static final List<String> CHANNEL_BINDING_MODES = List.of("disable", "prefer", "require");
   private static final List<String> AUTH_METHODS =
       List.of("none", "password", "md5", "scram-sha-256", "gss", "sspi", "oauth");
+  private static final List<String> TLS_PARAMETER_NAMES = List.of("sslmode", "sslrootcert");
   private static final List<String> PARAMETER_NAMES =
       List.of(
           "sslmode",
@@ -65,6 +66,32 @@ public record SourceUrl(
           "channel_binding",
           "require_auth",
           "target_session_attrs");
+
+  /** The scheme of a URL. */
+  public enum Protocol {
+    POSTGRESQL(5432, "postgres", true),
+    MYSQL(3306, "information_schema", false);
+
+    private final int defaultPort;
+    private final String maintenanceDatabase;
+    private final boolean hasStandbys;
+
+    Protocol(int defaultPort, String maintenanceDatabase, boolean hasStandbys) {
+      this.defaultPort = defaultPort;
+      this.maintenanceDatabase = maintenanceDatabase;
+      this.hasStandbys = hasStandbys;
+    }
+
+    /** Returns the database that every server has, for a login that lists the others. */
+    public String getMaintenanceDatabase() {
+      return maintenanceDatabase;
+    }
+
+    /** Returns whether a source may have several hosts, replicas and a standby gateway. */
+    public boolean hasStandbys() {
+      return hasStandbys;
+    }
+  }
 
   /** One entry of the host list. */
   public record Host(String name, int port) {
@@ -84,18 +111,24 @@ public record SourceUrl(
       throw new IllegalArgumentException(
           "the URL must not contain a password; use password_file or password_env");
     }
+    Protocol protocol = matcher.group("mysql") == null ? Protocol.POSTGRESQL : Protocol.MYSQL;
     List<Host> hosts =
         Splitter.on(',')
             .trimResults()
             .splitToStream(matcher.group("hosts"))
-            .map(SourceUrl::parseHost)
+            .map(host -> parseHost(host, protocol.defaultPort))
             .distinct()
             .toList();
-    if (hosts.size() > MAX_HOST_COUNT) {
+    int maxHostCount = protocol.hasStandbys ? MAX_HOST_COUNT : 1;
+    if (hosts.size() > maxHostCount) {
       throw new IllegalArgumentException(
-          "a URL may have at most %d hosts, got %d".formatted(MAX_HOST_COUNT, hosts.size()));
+          "a URL may have at most %s, got %d"
+              .formatted(maxHostCount == 1 ? "1 host" : maxHostCount + " hosts", hosts.size()));
     }
-    Map<String, String> parameters = parseParameters(matcher.group("parameters"));
+    Map<String, String> parameters =
+        parseParameters(
+            matcher.group("parameters"),
+            protocol == Protocol.MYSQL ? TLS_PARAMETER_NAMES : PARAMETER_NAMES);
     String sslMode = parameters.get("sslmode");
     if (sslMode != null) {
       checkValue("sslmode", sslMode, SSL_MODES);
@@ -119,7 +152,8 @@ public record SourceUrl(
         parseAuthMethods(parameters.getOrDefault("require_auth", "")),
         targetSessionAttrs,
         parameters.get("sslcert"),
-        parameters.get("sslkey"));
+        parameters.get("sslkey"),
+        protocol);
   }
 
   public String formatHosts() {
@@ -143,7 +177,8 @@ public record SourceUrl(
         allowedAuthMethods,
         targetSessionAttrs,
         sslCert,
-        sslKey);
+        sslKey,
+        protocol);
   }
 
   /** Returns this URL with the paths that {@code resolver} gives for its files. */
@@ -160,16 +195,17 @@ public record SourceUrl(
         allowedAuthMethods,
         targetSessionAttrs,
         sslCert == null ? null : resolver.apply(sslCert).toString(),
-        sslKey == null ? null : resolver.apply(sslKey).toString());
+        sslKey == null ? null : resolver.apply(sslKey).toString(),
+        protocol);
   }
 
-  private static Host parseHost(String text) {
+  private static Host parseHost(String text, int defaultPort) {
     Matcher matcher = HOST_PATTERN.matcher(text);
     if (!matcher.matches()) {
       throw new IllegalArgumentException(SYNTAX_ERROR);
     }
     int port =
-        matcher.group("port") == null ? DEFAULT_PORT : Integer.parseInt(matcher.group("port"));
+        matcher.group("port") == null ? defaultPort : Integer.parseInt(matcher.group("port"));
     if (port < 1 || port > 65_535) {
       throw new IllegalArgumentException("the port must be from 1 to 65535, got " + port);
     }
@@ -203,14 +239,14 @@ public record SourceUrl(
         .toList();
   }
 
-  private static Map<String, String> parseParameters(@Nullable String text) {
+  private static Map<String, String> parseParameters(@Nullable String text, List<String> names) {
     Map<String, String> parameters = new HashMap<>();
     for (String pair : Splitter.on('&').omitEmptyStrings().split(text == null ? "" : text)) {
       List<String> parts = Splitter.on('=').limit(2).splitToList(pair);
-      if (parts.size() < 2 || !PARAMETER_NAMES.contains(parts.getFirst())) {
+      if (parts.size() < 2 || !names.contains(parts.getFirst())) {
         throw new IllegalArgumentException(
             "unsupported URL parameter \"%s\"; expected NAME=VALUE with one of %s"
-                .formatted(parts.getFirst(), PARAMETER_NAMES));
+                .formatted(parts.getFirst(), names));
       }
       parameters.put(parts.getFirst(), decodeComponent(parts.getLast()));
     }

@@ -35,8 +35,8 @@ import io.crosswind.server.results.ReplicatedResultStore;
 import io.crosswind.server.source.PromotionStore;
 import io.crosswind.server.source.SourceGateway;
 import io.crosswind.server.source.SourcePlans;
-import io.crosswind.server.source.postgresql.PostgresDriver;
 import io.crosswind.server.source.postgresql.TimeZoneDigest;
+import io.crosswind.server.source.routing.RoutingDriver;
 import io.crosswind.server.telemetry.ClusterTelemetry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -113,7 +113,7 @@ public final class Node implements AutoCloseable {
             dataDirectory.resolve("spill"), spoolBytes, scratchLimit::measureByteCount);
     var promotions =
         new PromotionStore(dataDirectory.resolve("promotions.json"), membership, exchange);
-    var driver = new PostgresDriver(System::getenv, promotions.getHistory());
+    var driver = new RoutingDriver(System::getenv, promotions.getHistory());
     gateway =
         new SourceGateway(
             initialConfig,

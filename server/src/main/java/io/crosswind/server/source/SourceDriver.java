@@ -1,10 +1,12 @@
 package io.crosswind.server.source;
 
+import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.config.SecurityConfig;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.scheduling.ConnectionBudget;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -58,4 +60,17 @@ public interface SourceDriver {
   /** Runs {@code action} on one new connection, without disturbing the server's gateway. */
   <T> T inspectServer(
       ServerConfig server, SecurityConfig security, Function<SchemaReader, T> action);
+
+  /**
+   * Returns the statement after which a constraint proves that {@code expression} is in {@code
+   * values}.
+   */
+  default String formatProof(
+      ServerConfig server,
+      SourceSchema schema,
+      SourceTable table,
+      String expression,
+      List<String> values) {
+    return PartitionGuard.formatConstraint(table.name(), expression, values);
+  }
 }

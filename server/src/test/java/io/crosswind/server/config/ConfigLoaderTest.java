@@ -51,7 +51,8 @@ class ConfigLoaderTest {
                 null,
                 null,
                 null,
-                null));
+                null,
+                SourceUrl.Protocol.POSTGRESQL));
     assertThat(config.findServer("crm_r1").orElseThrow().maxConnections()).isEqualTo(7);
     assertThat(config.tables().getFirst().partitions().getFirst().values())
         .containsExactly("010", "off");

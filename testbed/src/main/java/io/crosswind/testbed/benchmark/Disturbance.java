@@ -18,12 +18,12 @@ public record Disturbance(double startSeconds, double endSeconds, Effect effect)
   public record SourceSlowdown(String serverName, double factor) implements Effect {
     @Override
     public void applyTo(Fleet fleet) {
-      fleet.getServer(serverName).setSlowdown(factor);
+      fleet.getSourceServer(serverName).setSlowdown(factor);
     }
 
     @Override
     public void revertOn(Fleet fleet) {
-      fleet.getServer(serverName).setSlowdown(1);
+      fleet.getSourceServer(serverName).setSlowdown(1);
     }
   }
 

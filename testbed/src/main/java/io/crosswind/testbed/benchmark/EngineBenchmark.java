@@ -7,7 +7,7 @@ import io.crosswind.testbed.client.RotatingClient;
 import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.engine.Engine;
 import io.crosswind.testbed.fleet.Fleet;
-import io.crosswind.testbed.fleet.PostgresServer;
+import io.crosswind.testbed.fleet.SourceServer;
 import io.crosswind.testbed.workload.Query;
 import io.crosswind.testbed.workload.QueryTemplate;
 import io.crosswind.testbed.workload.Workload;
@@ -106,7 +106,7 @@ final class EngineBenchmark implements AutoCloseable {
     var conditions =
         new TrueConditions(
             fleet.getSpec().topology(),
-            fleet.getServers().stream().map(PostgresServer::getName).toList(),
+            fleet.listSourceServers().stream().map(SourceServer::getName).toList(),
             trace.disturbances());
     Function<Trace.Arrival, QueryClient> clients =
         arrival ->

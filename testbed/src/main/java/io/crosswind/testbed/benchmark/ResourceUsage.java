@@ -2,7 +2,7 @@ package io.crosswind.testbed.benchmark;
 
 import io.crosswind.testbed.engine.Engine;
 import io.crosswind.testbed.fleet.Fleet;
-import io.crosswind.testbed.fleet.PostgresServer;
+import io.crosswind.testbed.fleet.SourceServer;
 
 /**
  * Cumulative counters of a deployment, or the difference between two readings.
@@ -16,7 +16,7 @@ record ResourceUsage(
 
   static ResourceUsage readCounters(Fleet fleet, Engine engine) {
     double sourceCpuSeconds =
-        fleet.getServers().parallelStream().mapToDouble(PostgresServer::readCpuSeconds).sum();
+        fleet.listSourceServers().parallelStream().mapToDouble(SourceServer::readCpuSeconds).sum();
     double engineCpuSeconds = engine.readCpuSeconds();
     return new ResourceUsage(
         System.nanoTime() / 1e9,

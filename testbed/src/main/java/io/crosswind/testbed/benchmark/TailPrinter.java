@@ -81,7 +81,7 @@ record TailPrinter(PrintStream output, Fleet fleet, Path reportFile) {
     var regionsBySite = new HashMap<String, String>();
     fleet.getNodes().forEach(node -> regionsBySite.put(node.getId(), node.getSite().region()));
     fleet
-        .getServers()
+        .listSourceServers()
         .forEach(server -> regionsBySite.put(server.getName(), server.getSite().region()));
     return regionsBySite;
   }

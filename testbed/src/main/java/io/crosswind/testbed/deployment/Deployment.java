@@ -4,10 +4,12 @@ import io.crosswind.testbed.fleet.ClusterSpec;
 import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.fleet.FleetSpec;
 import io.crosswind.testbed.fleet.Layout;
+import io.crosswind.testbed.fleet.MySqlProduct;
 import io.crosswind.testbed.fleet.PostgresServer;
 import io.crosswind.testbed.fleet.SourceSpec;
 import io.crosswind.testbed.fleet.TablePlacement;
 import io.crosswind.testbed.fleet.WorkMeter;
+import io.crosswind.testbed.process.Parallel;
 import io.crosswind.testbed.process.TestbedException;
 import io.crosswind.testbed.workload.DatasetLoader;
 import io.crosswind.testbed.workload.Table;
@@ -16,6 +18,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A running fleet whose sources and reference hold a workload's data. */
@@ -49,6 +52,16 @@ public record Deployment(Workload workload, Fleet fleet) implements AutoCloseabl
   /** Like {@link #start}. The fleet may have only some of the workload's sources, or none. */
   public static Deployment startPart(Workload workload, FleetSpec fleetSpec, boolean loadsReference)
       throws InterruptedException {
+    return startPart(workload, fleetSpec, loadsReference, List.of());
+  }
+
+  /** Also moves every second source to one of {@code mySqlProducts}, in rotation. */
+  static Deployment startPart(
+      Workload workload,
+      FleetSpec fleetSpec,
+      boolean loadsReference,
+      List<MySqlProduct> mySqlProducts)
+      throws InterruptedException {
     var databaseNames = new HashSet<>(fleetSpec.sources().stream().map(SourceSpec::name).toList());
     if (loadsReference) {
       databaseNames.add(DatasetLoader.REFERENCE);
@@ -62,6 +75,16 @@ public record Deployment(Workload workload, Fleet fleet) implements AutoCloseabl
           name ->
               (name.equals(DatasetLoader.REFERENCE) ? fleet.getReference() : fleet.getServer(name))
                   .openAdminConnection());
+      Parallel.runForEach(
+          IntStream.range(0, mySqlProducts.isEmpty() ? 0 : fleetSpec.sources().size() / 2)
+              .boxed()
+              .toList(),
+          index ->
+              fleet.convertToMySql(
+                  fleetSpec.sources().get(2 * index + 1).name(),
+                  mySqlProducts.get(index % mySqlProducts.size()),
+                  listPlacements(workload),
+                  null));
       fleet.finishLoading();
       isLoaded = true;
       return new Deployment(workload, fleet);

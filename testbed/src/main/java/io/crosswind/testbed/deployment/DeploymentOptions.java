@@ -1,8 +1,11 @@
 package io.crosswind.testbed.deployment;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.crosswind.testbed.fleet.CoreList;
 import io.crosswind.testbed.fleet.DiskSpec;
 import io.crosswind.testbed.fleet.FleetSpec;
+import io.crosswind.testbed.fleet.MySqlProduct;
 import io.crosswind.testbed.fleet.SourceSpec;
 import io.crosswind.testbed.wan.Topology;
 import io.crosswind.testbed.workload.Workload;
@@ -48,6 +51,19 @@ public final class DeploymentOptions {
       description = "With --disk-mb-s: each source's memory, in percent of its data; 0 for 32 MB.")
   private int memoryPercent;
 
+  @Option(
+      names = "--mysql",
+      split = ",",
+      description =
+          "Run every second source on these products, in rotation: ${COMPLETION-CANDIDATES}")
+  private List<MySqlProduct> mySqlProducts = List.of();
+
+  /** Returns these options with half of the sources on {@code products}, or on none. */
+  public DeploymentOptions setMySqlProducts(List<MySqlProduct> products) {
+    mySqlProducts = products;
+    return this;
+  }
+
   /** Starts a fleet and loads {@code workload}. Logs are kept in {@code logDirectory}. */
   public Deployment startDeployment(Workload workload, boolean simulatesWan, Path logDirectory)
       throws InterruptedException {
@@ -70,6 +86,9 @@ public final class DeploymentOptions {
       Path logDirectory,
       Map<String, String> extraSettings)
       throws InterruptedException {
+    checkArgument(
+        mySqlProducts.isEmpty() || (!hasReplicas && diskMegabytesPerSecond == 0),
+        "--mysql excludes --replicas and --disk-mb-s");
     DiskSpec disk =
         diskMegabytesPerSecond == 0
             ? null
@@ -82,7 +101,7 @@ public final class DeploymentOptions {
             .map(source -> source.withCpuShare(coresPerSource))
             .toList();
     Deployment deployment =
-        Deployment.start(
+        Deployment.startPart(
             workload,
             FleetSpec.builder(sources)
                 .setTopology(topology)
@@ -92,7 +111,9 @@ public final class DeploymentOptions {
                 .setSourceCores(CoreList.parse(sourceCores))
                 .setNodeCores(CoreList.parse(engineCores))
                 .setLogDirectory(logDirectory)
-                .build());
+                .build(),
+            /* loadsReference= */ true,
+            mySqlProducts);
     if (disk != null) {
       deployment.fleet().getServers().forEach(server -> server.limitDisk(disk));
     }

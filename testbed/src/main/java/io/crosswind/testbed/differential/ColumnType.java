@@ -148,7 +148,7 @@ record ColumnType(
               "uuid",
               key -> new UUID(key * 0x9E3779B97F4A7C15L, key).toString()));
 
-  private static ColumnType createKeyType(
+  static ColumnType createKeyType(
       String name, ValueKind kind, String typeName, IntFunction<String> formatter) {
     return new ColumnType(
         "key_" + name,
@@ -162,7 +162,7 @@ record ColumnType(
     return values.size() == KEY_COUNT;
   }
 
-  private static ColumnType of(String name, ValueKind kind, String typeName, String values) {
+  static ColumnType of(String name, ValueKind kind, String typeName, String values) {
     return new ColumnType("v_" + name, kind, typeName, "", Splitter.on('|').splitToList(values));
   }
 

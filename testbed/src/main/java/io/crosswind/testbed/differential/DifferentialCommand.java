@@ -6,6 +6,7 @@ import io.crosswind.testbed.deployment.DeploymentOptions;
 import io.crosswind.testbed.deployment.WorkloadKind;
 import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.fleet.Layout;
+import io.crosswind.testbed.fleet.MySqlProduct;
 import io.crosswind.testbed.workload.Query;
 import io.crosswind.testbed.workload.Workload;
 import java.nio.file.Path;
@@ -49,6 +50,12 @@ public final class DifferentialCommand implements Callable<Integer> {
       names = "--versions",
       description = "PostgreSQL versions of the servers: ${COMPLETION-CANDIDATES}")
   private PostgresVersions versions = PostgresVersions.SAME;
+
+  @Option(
+      names = "--mysql",
+      split = ",",
+      description = "Run some sources on these products, in rotation: ${COMPLETION-CANDIDATES}")
+  private List<MySqlProduct> mySqlProducts = List.of();
 
   @Option(names = "--set", description = "A setting of every Crosswind session, as name=value.")
   private Map<String, String> nodeSettings = new LinkedHashMap<>();
@@ -99,6 +106,7 @@ public final class DifferentialCommand implements Callable<Integer> {
   private void checkWorkload(DifferentialRun run, Workload workload) throws InterruptedException {
     try (Deployment deployment =
         new DeploymentOptions()
+            .setMySqlProducts(mySqlProducts)
             .startDeployment(workload, false, outputDirectory.resolve(workload.name()))) {
       deployment
           .fleet()
@@ -117,10 +125,16 @@ public final class DifferentialCommand implements Callable<Integer> {
   private void checkSchemas(DifferentialRun run) throws InterruptedException {
     long endSeed = firstSeed + schemaCount;
     for (long seed = firstSeed; seed < endSeed && !run.hasTooManyDifferences(); seed++) {
-      List<TestTable> tables = new SchemaGenerator(seed).generateTables();
+      List<TestTable> tables =
+          mySqlProducts.isEmpty()
+              ? new SchemaGenerator(seed).generateTables()
+              : MySqlCluster.generateTables(seed);
       try (Fleet fleet =
-          TestCluster.startFleet(
-              tables, seed, layout, versions, outputDirectory.resolve("seed-" + seed))) {
+          mySqlProducts.isEmpty()
+              ? TestCluster.startFleet(
+                  tables, seed, layout, versions, outputDirectory.resolve("seed-" + seed))
+              : MySqlCluster.startFleet(
+                  tables, seed, layout, mySqlProducts, outputDirectory.resolve("seed-" + seed))) {
         var stopwatch = Stopwatch.createStarted();
         run.checkQueries(fleet, generator, tables, seed, queryCount, connectionCount);
         System.out.printf("-- seed %d took %s; so far %s%n", seed, stopwatch, run.formatSummary());

@@ -7,13 +7,15 @@ enum GeneratorKind {
   GENERAL,
   PRECONDITIONS,
   SPECIAL_VALUES,
-  MEMORY;
+  MEMORY,
+  PUSHDOWN;
 
   Fragment generateQuery(List<TestTable> tables, long seed) {
     return switch (this) {
       case GENERAL -> QueryGenerator.generateQuery(tables, seed);
       case PRECONDITIONS -> GrammarGenerator.generateQuery("QUERY", tables, seed);
       case SPECIAL_VALUES -> GrammarGenerator.generateQuery("VALUE_QUERY", tables, seed);
+      case PUSHDOWN -> PushdownGenerator.generateQuery(tables, seed);
       case MEMORY -> GrammarGenerator.generateQuery("MEMORY_QUERY", tables, seed);
     };
   }

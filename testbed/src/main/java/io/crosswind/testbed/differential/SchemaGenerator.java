@@ -27,14 +27,19 @@ final class SchemaGenerator {
   }
 
   List<TestTable> generateTables() {
+    return generateTables(ColumnType.ALL, ColumnType.KEY_TYPES);
+  }
+
+  List<TestTable> generateTables(List<ColumnType> allTypes, List<ColumnType> allKeyTypes) {
     // Few types in one schema make joins on each of them likely.
-    List<ColumnType> types = choices.shuffleItems(ColumnType.ALL).subList(0, 12);
-    List<ColumnType> keyTypes = choices.shuffleItems(ColumnType.KEY_TYPES).subList(0, 5);
+    List<ColumnType> types = choices.shuffleItems(allTypes).subList(0, 12);
+    List<ColumnType> keyTypes = choices.shuffleItems(allKeyTypes).subList(0, 5);
     return IntStream.range(0, SMALL_TABLE_COUNT + LARGE_TABLE_COUNT)
         .mapToObj(index ->
             generateTable(
                 index == 0 ? "Odd \"T\".0" : "t" + index,
-                index < SMALL_TABLE_COUNT ? types : keyTypes))
+                index < SMALL_TABLE_COUNT ? types : keyTypes,
+                allTypes.stream().filter(type -> type.kind() == ValueKind.INT).toList()))
         .toList();
   }
 
@@ -48,17 +53,14 @@ final class SchemaGenerator {
         sources.subList(0, partitionCount), isDeclared ? choices.drawInt(2, 3) : -1);
   }
 
-  private TestTable generateTable(String name, List<ColumnType> types) {
+  private TestTable generateTable(
+      String name, List<ColumnType> types, List<ColumnType> integerTypes) {
     List<TestTable.Column> columns = new ArrayList<>();
     boolean isLarge = types.getFirst().isKey();
     columns.add(generateColumn("id", isLarge ? ColumnType.INTEGER_KEY : ColumnType.INTEGER));
     columns.add(
         generateColumn(
-            "k",
-            choices.pickItem(
-                isLarge
-                    ? ColumnType.KEY_TYPES.subList(0, 2)
-                    : ColumnType.listTypes(ValueKind.INT))));
+            "k", choices.pickItem(isLarge ? ColumnType.KEY_TYPES.subList(0, 2) : integerTypes)));
     columns.add(generateColumn("g", ColumnType.INTEGER));
     columns.add(generateColumn("region", ColumnType.REGION));
     for (ColumnType type :

@@ -102,7 +102,7 @@ final class TestCluster {
     }
   }
 
-  private static void loadSource(
+  static void loadSource(
       Fleet fleet, String source, List<TestTable> tables, List<ScriptedTables> scripted) {
     String defaults =
         """
@@ -127,7 +127,7 @@ final class TestCluster {
             Stream.of(defaults)));
   }
 
-  private static void runScript(Fleet fleet, PostgresServer server, Stream<String> statements) {
+  static void runScript(Fleet fleet, PostgresServer server, Stream<String> statements) {
     String script = ColumnType.DEFINITIONS + statements.collect(joining());
     try {
       Files.writeString(fleet.getLogDirectory().resolve(server.getName() + ".sql"), script);

@@ -18,6 +18,10 @@ import java.util.Set;
 /** The regions, sources and tables of a fault run. */
 final class FaultFleet {
   static final Duration MAX_REPLICA_LAG = Duration.ofSeconds(2);
+
+  /** The source that {@code --mysql} converts. */
+  static final String MYSQL_SOURCE = "bank_west";
+
   private static final int ACCOUNT_COUNT = 40_000;
   private static final List<String> REGIONS = List.of("east", "west", "south");
   static final QueryGenerator GENERATOR =

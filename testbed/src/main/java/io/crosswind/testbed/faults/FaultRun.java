@@ -11,7 +11,9 @@ import io.crosswind.testbed.fleet.BackgroundClient;
 import io.crosswind.testbed.fleet.ClusterSpec;
 import io.crosswind.testbed.fleet.CrosswindNode;
 import io.crosswind.testbed.fleet.Fleet;
+import io.crosswind.testbed.fleet.MySqlProduct;
 import io.crosswind.testbed.fleet.NodeDisk;
+import io.crosswind.testbed.fleet.PostgresServer;
 import io.crosswind.testbed.process.Parallel;
 import io.crosswind.testbed.process.TestbedException;
 import java.time.Duration;
@@ -26,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One run: writers and open-loop clients, a series of faults, and a final audit of every query. */
 final class FaultRun implements AutoCloseable {
@@ -60,16 +63,29 @@ final class FaultRun implements AutoCloseable {
   private final QueryDriver driver;
   private volatile boolean usesRandomPlans;
 
-  /**
-   * Loads the tables and starts the cluster. The nodes use the machine's disk unless {@code
-   * schedule} fills or hangs one, which needs a file system for each node.
-   */
   FaultRun(Fleet fleet, ClusterSpec cluster, Schedule schedule, EventLog log) {
+    this(fleet, cluster, schedule, log, null);
+  }
+
+  /**
+   * Loads the tables and starts the cluster, with one source on {@code mySqlProduct} unless that is
+   * null. The nodes use the machine's disk unless {@code schedule} fills or hangs one, which needs
+   * a file system for each node.
+   */
+  FaultRun(
+      Fleet fleet,
+      ClusterSpec cluster,
+      Schedule schedule,
+      EventLog log,
+      @Nullable MySqlProduct mySqlProduct) {
     this.fleet = fleet;
     this.schedule = schedule;
     this.log = log;
     Parallel.runForEach(
         writers.keySet(), t -> fleet.getServer(t.source()).executeSql(t.buildCreateSql()));
+    if (mySqlProduct != null) {
+      fleet.convertToMySql(FaultFleet.MYSQL_SOURCE, mySqlProduct, cluster.tables(), null);
+    }
     disks =
         schedule.kinds().stream().anyMatch(Fault::needsOwnDisk)
             ? fleet.mountNodeDisks(cluster.layout())
@@ -85,7 +101,9 @@ final class FaultRun implements AutoCloseable {
     List<BackgroundClient> writerClients =
         writers.entrySet().stream()
             .map(e ->
-                fleet.getServer(e.getKey().source()).startWriter(WRITES_PER_SECOND, e.getValue()))
+                fleet
+                    .getSourceServer(e.getKey().source())
+                    .startWriter(WRITES_PER_SECOND, e.getValue()))
             .toList();
     var random = new SplittableRandom(seed);
     CompletableFuture<Boolean> isRecovered;
@@ -99,7 +117,7 @@ final class FaultRun implements AutoCloseable {
       var injector =
           new FaultInjector(
               new NodeFaults(fleet, disks, new NodeRestarts()),
-              new SourceFaults(fleet, generator.listAllTables(), log),
+              new SourceFaults(fleet, writers, log),
               targeting,
               timeline,
               random.split());
@@ -158,9 +176,16 @@ final class FaultRun implements AutoCloseable {
     Protocol protocol = random.nextDouble() < HTTP_SHARE ? Protocol.HTTP : Protocol.WIRE;
     CheckedQuery query =
         random.nextDouble() < LONG_QUERY_SHARE
-            ? generator.createLongJoin(FaultInjector.drawItem(random, generator.accounts()))
+            ? generator.createLongJoin(FaultInjector.drawItem(random, listPacedTables()))
             : generator.drawQuery(random);
     startClient(clients, protocol, query, drawNode(random));
+  }
+
+  /** Only a PostgreSQL source has the view of a long query. */
+  private List<VersionedTable> listPacedTables() {
+    return generator.accounts().stream()
+        .filter(table -> fleet.getSourceServer(table.source()) instanceof PostgresServer)
+        .toList();
   }
 
   private QueryHistory startClient(

@@ -6,6 +6,7 @@ import com.google.common.collect.Range;
 import io.crosswind.testbed.fleet.ClusterSpec;
 import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.fleet.Layout;
+import io.crosswind.testbed.fleet.MySqlProduct;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +51,11 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "Run random plans, with partitions and spills forced.")
   private boolean usesRandomPlans;
 
+  @Option(
+      names = "--mysql",
+      description = "Run one source on this product: ${COMPLETION-CANDIDATES}")
+  private @Nullable MySqlProduct mySqlProduct;
+
   @Option(names = "--launcher", description = "The bin/crosswind to check, if not this checkout's.")
   private @Nullable Path launcher;
 
@@ -82,7 +88,7 @@ public final class FaultsCommand implements Callable<Integer> {
             kinds, faultCount, maxOverlapCount, Range.closedOpen(minHoldMillis, maxHoldMillis));
     try (var log = new EventLog(runDirectory.resolve("events.jsonl"));
         Fleet fleet = Fleet.start(FaultFleet.createFleetSpec(runDirectory));
-        var run = new FaultRun(fleet, cluster, schedule, log)) {
+        var run = new FaultRun(fleet, cluster, schedule, log, mySqlProduct)) {
       return run.runFaults(queriesPerSecond, seed, usesRandomPlans);
     }
   }

@@ -61,7 +61,9 @@ record SnapshotChecker(Map<VersionedTable, TableWriter> writers, Set<String> rep
               Streams.stream(report.body().path("snapshots"))
                   .filter(entry -> entry.path("source").asText().equals(table.source()))
                   .toList();
-          if (entries.size() == 1
+          if (entries.size() == 1 && !requireNonNull(writers.get(table)).hasTransactionIds()) {
+            checkFreshness(history, table, version, false, entries.toString());
+          } else if (entries.size() == 1
               && entries.getFirst().path("snapshot").asText().matches("\\d+:\\d+:[\\d,]*")) {
             checkSnapshot(history, table, version, entries.getFirst());
           } else {

@@ -1,22 +1,33 @@
 package io.crosswind.testbed.faults;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static java.util.Objects.requireNonNull;
 
 import io.crosswind.testbed.fleet.Fleet;
+import io.crosswind.testbed.fleet.MySqlServer;
 import io.crosswind.testbed.fleet.PostgresServer;
+import io.crosswind.testbed.fleet.SourceServer;
 import io.crosswind.testbed.process.TestbedException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /** The faults of a source server. */
-record SourceFaults(Fleet fleet, List<VersionedTable> tables, EventLog log) {
+record SourceFaults(Fleet fleet, Map<VersionedTable, TableWriter> writers, EventLog log) {
   private static final int MAX_STATEMENT_ATTEMPTS = 5;
 
+  /** An older snapshot sees no row of a swapped table, without any error. */
+  private static final List<String> MYSQL_REWRITES =
+      List.of(
+          "CREATE TABLE copy LIKE $table; INSERT INTO copy SELECT * FROM $table; RENAME TABLE $table TO replaced, copy TO $table; DROP TABLE replaced",
+          "ALTER TABLE $table FORCE",
+          "ALTER TABLE $table ADD COLUMN added int; ALTER TABLE $table DROP COLUMN added");
+
   /** Returns the servers that {@code fault} applies to. */
-  List<PostgresServer> listTargets(Fault fault) {
-    return fleet.getServers().stream()
+  List<SourceServer> listTargets(Fault fault) {
+    return fleet.listSourceServers().stream()
         .filter(server ->
             switch (fault) {
               case PAUSE_REPLAY -> findTable(server).isEmpty();
@@ -27,7 +38,7 @@ record SourceFaults(Fleet fleet, List<VersionedTable> tables, EventLog log) {
   }
 
   /** Returns once the fault is undone. */
-  void injectFault(Fault fault, PostgresServer server, Duration hold, RandomGenerator random) {
+  void injectFault(Fault fault, SourceServer server, Duration hold, RandomGenerator random) {
     switch (fault) {
       case CRASH_SOURCE -> {
         server.crash();
@@ -47,23 +58,27 @@ record SourceFaults(Fleet fleet, List<VersionedTable> tables, EventLog log) {
       case DROP_CONNECTIONS ->
           repeatAction(
               random,
-              () ->
-                  executeWithRetries(
-                      server,
-                      "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = '%s'"
-                          .formatted(PostgresServer.READER_USER)));
+              server instanceof MySqlServer mySql
+                  ? mySql::killReaderConnections
+                  : () ->
+                      executeWithRetries(
+                          server,
+                          "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = '%s'"
+                              .formatted(PostgresServer.READER_USER)));
       case REWRITE_TABLE ->
           repeatAction(random, () -> rewriteTable(server, findTable(server).orElseThrow(), random));
       default -> throw new IllegalArgumentException(fault + " is not a fault of a source");
     }
   }
 
-  private Optional<VersionedTable> findTable(PostgresServer server) {
-    return tables.stream().filter(table -> table.source().equals(server.getName())).findFirst();
+  private Optional<VersionedTable> findTable(SourceServer server) {
+    return writers.keySet().stream()
+        .filter(table -> table.source().equals(server.getName()))
+        .findFirst();
   }
 
   /** On a replica, a recovery conflict can cancel the checker's own statements too. */
-  private static void executeWithRetries(PostgresServer server, String sql) {
+  private static void executeWithRetries(SourceServer server, String sql) {
     for (int attempt = 1; ; attempt++) {
       try {
         server.executeSql(sql);
@@ -84,21 +99,26 @@ record SourceFaults(Fleet fleet, List<VersionedTable> tables, EventLog log) {
     }
   }
 
-  private void rewriteTable(PostgresServer server, VersionedTable table, RandomGenerator random) {
+  private void rewriteTable(SourceServer server, VersionedTable table, RandomGenerator random) {
     String sql =
         FaultInjector.drawItem(
                 random,
-                List.of(
-                    """
-                    BEGIN; LOCK $table; CREATE TEMP TABLE saved ON COMMIT DROP AS TABLE $table;
-                    TRUNCATE $table; INSERT INTO $table SELECT * FROM saved ORDER BY amount; COMMIT
-                    """,
-                    "ALTER TABLE $table ALTER amount TYPE bigint USING amount + 0",
-                    "VACUUM FULL $table"))
+                server instanceof MySqlServer
+                    ? MYSQL_REWRITES
+                    : List.of(
+                        """
+                        BEGIN; LOCK $table; CREATE TEMP TABLE saved ON COMMIT DROP AS TABLE $table;
+                        TRUNCATE $table; INSERT INTO $table SELECT * FROM saved ORDER BY amount; COMMIT
+                        """,
+                        "ALTER TABLE $table ALTER amount TYPE bigint USING amount + 0",
+                        "VACUUM FULL $table"))
             .replace("$table", table.name());
     long startNanos = System.nanoTime();
     try {
-      server.executeSql(sql);
+      // A copy and its swap are separate transactions, between which an update would be lost.
+      synchronized (sql.contains("RENAME") ? requireNonNull(writers.get(table)) : new Object()) {
+        server.executeSql(sql);
+      }
       log.recordEvent(server.getName(), "DDL ms", (System.nanoTime() - startNanos) / 1_000_000);
     } catch (TestbedException e) {
       log.reportViolation(Promise.SOURCES_FIRST, server.getName(), sql + ": " + e.getMessage());

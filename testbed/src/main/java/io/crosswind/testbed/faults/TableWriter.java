@@ -15,6 +15,7 @@ final class TableWriter implements BackgroundClient.Action {
   private final Map<Long, Long> transactionIdByVersion = new ConcurrentHashMap<>();
   private final Map<Long, Long> commitNanosByVersion = new ConcurrentHashMap<>();
   private volatile long committedVersion;
+  private volatile boolean isMySql;
 
   TableWriter(VersionedTable table) {
     this.table = table;
@@ -33,14 +34,23 @@ final class TableWriter implements BackgroundClient.Action {
     return commitNanosByVersion.getOrDefault(version, Long.MAX_VALUE) < timeNanos;
   }
 
+  /** Returns whether the source reports the transaction IDs that a snapshot sees. */
+  boolean hasTransactionIds() {
+    return !isMySql;
+  }
+
+  /** A caller that holds this object's monitor keeps the table unchanged. */
   @Override
-  public void execute(Connection connection) throws SQLException {
+  public synchronized void execute(Connection connection) throws SQLException {
     connection.setAutoCommit(false);
+    isMySql = connection instanceof org.mariadb.jdbc.Connection;
     try (Statement statement = connection.createStatement()) {
       // Reading the version resolves a commit whose outcome a crash of the source left unknown.
       long version = readNumber(statement, table.buildVersionSql()) + 1;
       statement.execute(table.buildUpdateSql(version));
-      transactionIdByVersion.put(version, readNumber(statement, "SELECT txid_current()"));
+      if (!isMySql) {
+        transactionIdByVersion.put(version, readNumber(statement, "SELECT txid_current()"));
+      }
       connection.commit();
       commitNanosByVersion.put(version, System.nanoTime());
       committedVersion = version;

@@ -1,5 +1,6 @@
 package io.crosswind.testbed.faults;
 
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -58,13 +59,21 @@ record VersionedTable(String source, String name, int rowCount) {
             name, source, rowCount - 1, buildValuesSql(0), rowCount / (10 * PACED_SCAN_SECONDS));
   }
 
+  /** The statement is valid in PostgreSQL and in MySQL. */
   String buildUpdateSql(long version) {
-    return """
-    UPDATE %s SET (owner_id, amount, version) = (%s, %d)
-    WHERE id = ANY (ARRAY(SELECT generate_series(%d, %d, %d)))
-    """
+    return "UPDATE %s SET owner_id = (id * 31 + %d) %% %d, amount = (id %% 100000 * 7919 + %d) %% 100000, version = %d WHERE id IN (%s)"
         .formatted(
-            name, buildValuesSql(version), version, version % GROUP_COUNT, rowCount, GROUP_COUNT);
+            name,
+            version * 17 % OWNER_COUNT,
+            OWNER_COUNT,
+            version * 104_729 % 100_000,
+            version,
+            IntStream.iterate(
+                    (int) (version % GROUP_COUNT),
+                    id -> id == version % GROUP_COUNT || id < rowCount,
+                    id -> id + GROUP_COUNT)
+                .mapToObj(Integer::toString)
+                .collect(Collectors.joining(", ")));
   }
 
   String buildVersionSql() {

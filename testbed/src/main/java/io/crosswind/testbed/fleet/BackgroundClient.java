@@ -23,19 +23,18 @@ public final class BackgroundClient implements AutoCloseable {
 
   private volatile boolean isClosed;
 
-  private BackgroundClient(PostgresServer server, Action action, LongUnaryOperator pauseNanos) {
+  private BackgroundClient(SourceServer server, Action action, LongUnaryOperator pauseNanos) {
     Thread.ofVirtual().start(() -> repeatAction(server, action, pauseNanos));
   }
 
-  static BackgroundClient startAtRate(
-      PostgresServer server, double actionsPerSecond, Action action) {
+  static BackgroundClient startAtRate(SourceServer server, double actionsPerSecond, Action action) {
     checkArgument(actionsPerSecond > 0, "rate must be positive, got %s", actionsPerSecond);
     long intervalNanos = (long) (1e9 / actionsPerSecond);
     return new BackgroundClient(server, action, elapsedNanos -> intervalNanos - elapsedNanos);
   }
 
   /** Starts a client that has {@code sql} running for {@code busyFraction} of the time. */
-  static BackgroundClient startBusyClient(PostgresServer server, String sql, double busyFraction) {
+  static BackgroundClient startBusyClient(SourceServer server, String sql, double busyFraction) {
     return new BackgroundClient(
         server,
         connection -> {
@@ -46,7 +45,7 @@ public final class BackgroundClient implements AutoCloseable {
         elapsedNanos -> (long) (elapsedNanos * (1 / busyFraction - 1)));
   }
 
-  private void repeatAction(PostgresServer server, Action action, LongUnaryOperator pauseNanos) {
+  private void repeatAction(SourceServer server, Action action, LongUnaryOperator pauseNanos) {
     while (!isClosed) {
       try (Connection connection = server.openAdminConnection()) {
         while (!isClosed) {

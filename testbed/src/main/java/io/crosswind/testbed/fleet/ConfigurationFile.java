@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Writes the configuration file that a fleet's nodes share. */
 public final class ConfigurationFile {
@@ -26,7 +27,11 @@ public final class ConfigurationFile {
         file,
         nodes.stream().map(CrosswindNode::buildConfigurationEntry).toList(),
         fleet.getSpec().sources().stream().map(source -> buildSource(fleet, source)).toList(),
-        cluster);
+        cluster,
+        // No constraint of MariaDB is a proof.
+        source ->
+            fleet.getSourceServer(source) instanceof MySqlServer server
+                && server.getProduct() == MySqlProduct.MARIADB);
   }
 
   public static void writeFile(
@@ -34,10 +39,20 @@ public final class ConfigurationFile {
       List<Map<String, Object>> nodes,
       List<Map<String, Object>> sources,
       ClusterSpec cluster) {
+    writeFile(file, nodes, sources, cluster, _ -> false);
+  }
+
+  private static void writeFile(
+      Path file,
+      List<Map<String, Object>> nodes,
+      List<Map<String, Object>> sources,
+      ClusterSpec cluster,
+      Predicate<String> needsTrust) {
     var root = new LinkedHashMap<String, Object>();
     root.put("nodes", nodes);
     root.put("sources", sources);
-    root.put("tables", cluster.tables().stream().map(ConfigurationFile::buildTable).toList());
+    root.put(
+        "tables", cluster.tables().stream().map(table -> buildTable(table, needsTrust)).toList());
     root.put("security", Map.of("mode", "insecure"));
     root.putAll(cluster.extraConfiguration());
     try {
@@ -52,7 +67,7 @@ public final class ConfigurationFile {
   }
 
   private static Map<String, Object> buildSource(Fleet fleet, SourceSpec source) {
-    Map<String, Object> entry = buildServer(fleet.getServer(source.name()));
+    Map<String, Object> entry = buildServer(fleet.getSourceServer(source.name()));
 
     if (!source.replicas().isEmpty()) {
       entry.put(
@@ -64,24 +79,30 @@ public final class ConfigurationFile {
     return entry;
   }
 
-  private static Map<String, Object> buildServer(PostgresServer server) {
-    return buildServer(
-        server.getName(), server.getSite().region(), server.getAddress(), server.getPort());
+  private static Map<String, Object> buildServer(SourceServer server) {
+    return buildServer(server.getName(), server.getSite().region(), server.getReaderUrl());
   }
 
   public static Map<String, Object> buildServer(String name, String region, String host, int port) {
+    return buildServer(name, region, formatUrl(host, port));
+  }
+
+  static String formatUrl(String host, int port) {
+    return "postgresql://%s@%s:%d/%s?sslmode=disable"
+        .formatted(PostgresServer.READER_USER, host, port, PostgresServer.DATABASE);
+  }
+
+  private static Map<String, Object> buildServer(String name, String region, String url) {
     var entry = new LinkedHashMap<String, Object>();
     entry.put("name", name);
     entry.put("region", region);
     entry.put("password_env", PASSWORD_VARIABLE);
-    entry.put(
-        "url",
-        "postgresql://%s@%s:%d/%s?sslmode=disable"
-            .formatted(PostgresServer.READER_USER, host, port, PostgresServer.DATABASE));
+    entry.put("url", url);
     return entry;
   }
 
-  private static Map<String, Object> buildTable(TablePlacement table) {
+  private static Map<String, Object> buildTable(
+      TablePlacement table, Predicate<String> needsTrust) {
     var entry = new LinkedHashMap<String, Object>();
     entry.put("name", table.name());
     switch (table) {
@@ -89,6 +110,11 @@ public final class ConfigurationFile {
       case TablePlacement.Partitioned partitioned -> {
         if (partitioned.partitionColumn() != null) {
           entry.put("partition_column", partitioned.partitionColumn());
+          if (partitioned.partitions().stream()
+              .map(TablePlacement.Partition::source)
+              .anyMatch(needsTrust)) {
+            entry.put("trust_values", true);
+          }
         }
         entry.put(
             "partitions",

@@ -20,7 +20,8 @@ record CpuLimit(@Nullable Path cgroup, List<Integer> cores) {
       Cgroups.addProcess(cgroup, process);
     }
     try {
-      Commands.runCommand("taskset", "--cpu-list", "--pid", CoreList.format(cores), processId);
+      Commands.runCommand(
+          "taskset", "--all-tasks", "--cpu-list", "--pid", CoreList.format(cores), processId);
     } catch (TestbedException e) {
       if (Cgroups.isRunning(process)) {
         throw new TestbedException("cannot limit the CPU of process " + processId, e);

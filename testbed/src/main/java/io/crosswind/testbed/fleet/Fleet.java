@@ -11,6 +11,8 @@ import io.crosswind.testbed.wan.Network;
 import io.crosswind.testbed.wan.SimulatedNetwork;
 import io.crosswind.testbed.wan.Site;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A running testbed. Start it, load data through {@link #getServer} and {@link #getReference}, then
@@ -34,6 +40,7 @@ public final class Fleet implements AutoCloseable {
   private final FleetContext context;
   private final PostgresServer reference;
   private final Map<String, PostgresServer> servers = new LinkedHashMap<>();
+  private final Map<String, MySqlServer> mySqlServers = new ConcurrentSkipListMap<>();
   private final Map<Site, CrosswindNode> nodesBySite = new HashMap<>();
   private volatile List<CrosswindNode> nodes = List.of();
   private boolean isLoadingFinished;
@@ -119,6 +126,35 @@ public final class Fleet implements AutoCloseable {
     return server;
   }
 
+  /**
+   * Moves a loaded source without replicas to a server of {@code product}, with its parts of {@code
+   * tables}. Must precede {@link #finishLoading}.
+   *
+   * @param random chooses unusual types and collations; null for the usual ones
+   */
+  public MySqlServer convertToMySql(
+      String source,
+      MySqlProduct product,
+      List<TablePlacement> tables,
+      @Nullable RandomGenerator random) {
+    PostgresServer original;
+    synchronized (this) {
+      original = getServer(source);
+      servers.remove(source);
+    }
+    var server = new MySqlServer(context, product, source, original.getSite());
+    mySqlServers.put(source, server);
+    server.start();
+    try (Connection origin = original.openAdminConnection();
+        Connection target = server.openAdminConnection()) {
+      new MySqlConverter(origin, target, product, random).copyTables(source, tables);
+    } catch (SQLException e) {
+      throw new TestbedException("cannot copy the tables of " + source + ": " + e.getMessage(), e);
+    }
+    original.stop();
+    return server;
+  }
+
   /** Clones the replicas and applies the CPU shares. Later calls do nothing. */
   public synchronized void finishLoading() {
     if (isLoadingFinished) {
@@ -133,6 +169,11 @@ public final class Fleet implements AutoCloseable {
         });
     var limiter = new CpuLimiter(context.scope(), getSpec().sourceCores());
     servers.values().forEach(server -> server.limitCpu(limiter));
+    for (SourceSpec source : getSpec().sources()) {
+      if (getSourceServer(source.name()) instanceof MySqlServer server) {
+        server.limitCpu(limiter.createLimit(source.name(), source.cpuShare()));
+      }
+    }
     isLoadingFinished = true;
   }
 
@@ -238,6 +279,18 @@ public final class Fleet implements AutoCloseable {
     return List.copyOf(servers.values());
   }
 
+  /** Like {@link #getServer}, for a server of any product. */
+  public SourceServer getSourceServer(String name) {
+    SourceServer server = mySqlServers.get(name);
+    return server != null ? server : getServer(name);
+  }
+
+  /** Like {@link #getServers}, with the MySQL and MariaDB servers. */
+  public List<SourceServer> listSourceServers() {
+    return Stream.<SourceServer>concat(servers.values().stream(), mySqlServers.values().stream())
+        .toList();
+  }
+
   /** Returns the nodes of the current cluster. The first is in the home region. */
   public List<CrosswindNode> getNodes() {
     return nodes;
@@ -257,6 +310,7 @@ public final class Fleet implements AutoCloseable {
   public void close() {
     reference.stopBackgroundClients();
     servers.values().forEach(PostgresServer::stopBackgroundClients);
+    mySqlServers.values().forEach(MySqlServer::stopBackgroundClients);
     context.scope().close();
     context.ports().close();
   }

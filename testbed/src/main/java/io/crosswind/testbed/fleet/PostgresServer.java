@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One PostgreSQL server of a fleet: a source's primary, a replica, or the reference. */
-public final class PostgresServer {
+public final class PostgresServer implements SourceServer {
   public static final String DATABASE = "postgres";
   public static final String READER_USER = "reader";
   public static final String READER_PASSWORD = "reader";
@@ -98,10 +98,12 @@ public final class PostgresServer {
     start();
   }
 
+  @Override
   public String getName() {
     return name;
   }
 
+  @Override
   public Site getSite() {
     return site;
   }
@@ -116,6 +118,11 @@ public final class PostgresServer {
     return port;
   }
 
+  @Override
+  public String getReaderUrl() {
+    return ConfigurationFile.formatUrl(getAddress(), port);
+  }
+
   /** Returns a superuser URL for psql on the host. Its traffic crosses no link. */
   public String getAdminUrl() {
     return formatAdminUrl("127.0.0.1", hostPort);
@@ -127,6 +134,7 @@ public final class PostgresServer {
   }
 
   /** Opens a superuser connection whose traffic crosses no link. */
+  @Override
   public Connection openAdminConnection() throws SQLException {
     return openAdminConnection(DATABASE);
   }
@@ -139,6 +147,7 @@ public final class PostgresServer {
   }
 
   /** Executes one or more statements as the superuser. */
+  @Override
   public void executeSql(String sql) {
     try (Connection connection = openAdminConnection();
         var statement = connection.createStatement()) {
@@ -161,6 +170,7 @@ public final class PostgresServer {
   }
 
   /** Starts the server unless it runs, and waits until it accepts connections. */
+  @Override
   public synchronized void start() {
     if (postmaster != null && postmaster.process().isAlive()) {
       return;
@@ -179,6 +189,7 @@ public final class PostgresServer {
   }
 
   /** Stops or continues the postmaster and all its backends, whose connections stay open. */
+  @Override
   public synchronized void setPaused(boolean isPaused) {
     ProcessHandle root = getPostmaster().process().toHandle();
     Commands.signalProcesses(isPaused ? "STOP" : "CONT", Stream.of(root));
@@ -191,11 +202,13 @@ public final class PostgresServer {
   }
 
   /** Performs an immediate shutdown, so that the next start runs crash recovery. */
+  @Override
   public synchronized void crash() {
     getPostmaster().stopWithSignal("QUIT");
   }
 
   /** Returns the CPU time of the server and all its past and present backends since its start. */
+  @Override
   public synchronized double readCpuSeconds() {
     return ProcessTimes.readTreeCpuSeconds(getPostmaster().process().toHandle());
   }
@@ -205,6 +218,7 @@ public final class PostgresServer {
    * stops them. It depends on the CPU share, which {@link Fleet#finishLoading} applies. With a disk
    * limit, the queries are I/O-bound and the factor is approximate.
    */
+  @Override
   public synchronized void setSlowdown(double factor) {
     checkArgument(factor >= 1 && factor <= 50, "slowdown must be 1 to 50, got %s", factor);
     slowdownClients.forEach(BackgroundClient::close);
@@ -218,6 +232,7 @@ public final class PostgresServer {
   }
 
   /** Runs {@code action} at a fixed rate until the writer or the fleet is closed. */
+  @Override
   public synchronized BackgroundClient startWriter(
       double actionsPerSecond, BackgroundClient.Action action) {
     var writer = BackgroundClient.startAtRate(this, actionsPerSecond, action);

@@ -240,7 +240,9 @@ class ExactnessTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "MEMORY")
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"MEMORY", "PUSHDOWN"})
   void generatedQueries(GeneratorKind generator) {
     List<String> differences = Collections.synchronizedList(new ArrayList<>());
     var run =

@@ -213,6 +213,7 @@ public final class GossipMembership implements Membership {
         .map(List::getFirst)
         .filter(server ->
             !server.isReplica()
+                && server.url().protocol().hasStandbys()
                 && new ConnectionBudget.Settings(1, server.maxConnections()).allowsStandby())
         .map(ServerConfig::name)
         .collect(Collectors.toSet());

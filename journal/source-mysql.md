@@ -1,0 +1,49 @@
+# MySQL and MariaDB sources
+
+**Problem.** Only PostgreSQL could be a source. A bridge through `mysql_fdw` returned 59,535 groups for four values. The promise had to stay the same: PostgreSQL's answer over the mapped rows of one snapshot.
+All observations are from MySQL 9.6.0 and MariaDB 10.11.19.
+
+## A printer of its own
+
+The PostgreSQL printer with hooks was the alternative. Nearly every clause differs (derived column lists, NULL order, casts, arrays, `LATERAL`), and its default is to print, whereas here the default must be to refuse.
+The new printer knows nine operators, and throws on any other. `Dialect` gained the questions that the planner had answered for PostgreSQL without asking: which inputs a source takes, and whether it correlates.
+
+Each logical type has one representation in a statement, so the allowlist needs only logical types. Two facts about stored columns still matter, long text and wide decimals; they come from the query's own scans.
+
+| Question | Options | Choice |
+|---|---|---|
+| Exact text | `CAST AS BINARY`, or a binary collation without padding | The collation, under which `LIKE` and `CHAR_LENGTH` count characters. The column's own equality is added as a superset for its index. |
+| Key sets | `IN` literals, or a join with a table of values | `IN`, which is a range access with an index and a binary search without one |
+| Shipped rows | `JSON_TABLE`, whose size the optimizer does not know, or `VALUES` | `VALUES`, only for types whose every value MySQL has |
+| Raising an error for a row | No SQL statement can signal | `EXP(1000 + n)` overflows, and its message names `n`. The partition guard adds `0 * RAND()`, so that it is not evaluated for the constant of an equality. |
+
+Milliseconds for keys in a table of 1,000,000 rows, one run each on a busy machine:
+
+| | MySQL | MariaDB, default | MariaDB, `in_predicate_conversion_threshold = 0` |
+|---|---|---|---|
+| `IN`, 2,000 primary keys | 81 | 431 | 11 |
+| `IN`, 100,000 primary keys | 933 | 3,448 | 366 |
+| `IN`, 100,000 keys without an index | 393 | 892 | 387 |
+| `IN`, 100,000 text keys | 1,862 | 6,886 | 614 |
+
+## Wrong guesses
+
+- **"Dates compare exactly."** With an index on a `DATETIME(0)`, both servers matched `00:00:00` for `= '00:00:00.4'`: the lookup rounds its key and does not compare again. MySQL does the same for `TIMESTAMP`.
+  So a stored column is compared only with literals of its own domain. An equality drops the others, and an inequality moves to the next value of the domain, which also handles infinities.
+- **`IS NULL`** matches a zero date in a `NOT NULL` column. `<=> NULL` does not.
+- **`SET max_error_count`** needs a privilege on MySQL. A statement with warnings that cannot be listed therefore fails.
+- **Any join may be pushed.** A join of a `DATE` with a `DATETIME` took 5 s for a few thousand rows on each side, as a nested loop. A pushed join now needs an equality of two like columns.
+- **Printing `timestamptz` in the session's zone at the gateway** would need the JDK's rules to equal PostgreSQL's. The gateway prints UTC, and the private PostgreSQL converts.
+  Conditions on `now()` get a superset that is wide enough for any zone.
+
+## Snapshots
+
+Neither server shares a snapshot, so a query has one transaction at each source. A swap by `RENAME TABLE`, or a dropped partition, between the snapshot and a table's first read loses rows without an error.
+The transaction therefore locks all of the query's tables first. A statement names the others in its text, not in `SourceSql.tables`, where they would count as finished work and prevent plan switches.
+`SHOW CREATE TABLE` is the definition: one cheap statement that covers columns, constraints, partitions and the engine, and is sent with the locks and the first statement in one round trip.
+
+Waiting DDL is invisible without `PROCESS`, but it blocks a new read lock. The control connection tries one every 150 ms while a transaction is older than 100 ms.
+
+Views are omitted: their tables, engines and volatile functions cannot be verified with `SELECT` alone. MariaDB's constraints prove nothing, because a session can turn them off.
+
+Fencing and the budget use named locks, which need no privilege. Lock names cannot be listed, so the epoch is one lock for each set bit.

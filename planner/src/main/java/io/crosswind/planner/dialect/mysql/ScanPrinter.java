@@ -1,0 +1,108 @@
+package io.crosswind.planner.dialect.mysql;
+
+import io.crosswind.planner.algebra.Scalar.Constant;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.Column;
+import io.crosswind.planner.schema.NativeColumn;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.SqlDialect;
+import io.crosswind.planner.schema.TableMapping;
+import io.crosswind.planner.schema.ValueType;
+import java.util.List;
+
+/** Prints the mapped rows of one table. */
+record ScanPrinter(SourceTable table, String alias, SqlDialect dialect) {
+  SelectBlock printScan(List<String> columnNames, List<Variable> variables) {
+    var block = new SelectBlock();
+    block.fromItems.add(MySqlText.quoteTableName(table.name()) + " " + alias);
+    for (int index = 0; index < variables.size(); index++) {
+      block.columns.put(
+          variables.get(index), printColumn(columnNames.get(index), variables.get(index).type()));
+    }
+    TableMapping.Guard guard = table.mapping().guard();
+    if (guard != null) {
+      block.guards.add(printGuard(guard));
+    }
+    return block;
+  }
+
+  private Operand printColumn(String name, ValueType type) {
+    NativeColumn column = StoredColumns.findColumn(table, name).orElse(null);
+    if (column == null) {
+      return ExpressionPrinter.printConstant(findConstant(name, type), dialect);
+    }
+    ValueKind kind = ValueKind.of(type);
+    String storedSql = alias + "." + MySqlText.quoteIdentifier(column.name());
+    Domain domain = Domain.find(column, dialect).orElse(null);
+    boolean isRepresentation =
+        kind == ValueKind.INTERVAL
+            || (domain != null
+                && switch (kind) {
+                  case TEXT -> column.collation().equals(MySqlText.getExactCollation(dialect));
+                  case TIMESTAMP, TIMESTAMPTZ -> false;
+                  default -> true;
+                });
+    String valueSql =
+        !column.type().equals("bit")
+            ? storedSql
+            : kind == ValueKind.BOOLEAN
+                ? storedSql + " + 0"
+                : "LPAD(BIN(%s + 0), %d, '0')".formatted(storedSql, column.precision());
+    return new Operand(
+        isRepresentation
+            ? storedSql
+            : MySqlText.formatCast(
+                valueSql, kind == ValueKind.DECIMAL ? ValueKind.INTEGER : kind, dialect),
+        kind,
+        domain == null ? null : new Operand.Stored(storedSql, column, domain),
+        table.name().name() + "." + column.name(),
+        true,
+        table.columns().stream().anyMatch(each -> each.name().equals(name) && each.isNotNull()),
+        StoredColumns.isShortColumn(column));
+  }
+
+  private Constant findConstant(String name, ValueType type) {
+    String expression = table.mapping().expressions().get(name);
+    TableMapping.Origin origin = table.mapping().origins().get(name);
+    if (origin != null && origin.lossMessage() != null) {
+      throw createError(SqlState.UNDEFINED_COLUMN, origin.lossMessage());
+    }
+    // A placeholder for a missing table has no stored columns, and the gateway refuses it.
+    if (expression == null || origin != null) {
+      return new Constant(null, type);
+    }
+    return MySqlDialect.parseMappedConstant(expression)
+        .map(constant -> new Constant(constant.text(), type))
+        .orElseThrow(() ->
+            createError(
+                SqlState.FEATURE_NOT_SUPPORTED, "a MySQL source cannot evaluate " + expression));
+  }
+
+  private String printGuard(TableMapping.Guard guard) {
+    ValueType type =
+        table.columns().stream()
+            .filter(column -> column.name().equals(guard.column()))
+            .map(Column::type)
+            .findFirst()
+            .orElseThrow();
+    Operand operand = printColumn(guard.column(), type);
+    var comparisons = new ComparisonPrinter(dialect);
+    String isDeclared =
+        comparisons.printMembership(
+            operand.deriveExpression(operand.sql()),
+            guard.values().stream().map(value -> new Constant(value, type)).toList());
+    // The server would evaluate it for the constant of an equality, even if no row has that value.
+    return StatementTemplate.formatGuard(
+        isDeclared + " IS NOT TRUE",
+        QueryError.of(
+            SqlState.CHECK_VIOLATION, guard.message() + "; crosswind check prints the value"),
+        !comparisons.needsRecheck(operand));
+  }
+
+  private QueryException createError(String sqlState, String message) {
+    return new QueryException(sqlState, "source \"%s\": %s".formatted(table.source(), message));
+  }
+}

@@ -1,0 +1,333 @@
+package io.crosswind.planner.dialect.mysql;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
+
+import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relation.Filter;
+import io.crosswind.planner.algebra.Relation.Input;
+import io.crosswind.planner.algebra.Relation.Join;
+import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Relation.Limit;
+import io.crosswind.planner.algebra.Relation.Project;
+import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.algebra.Relation.SetOperation;
+import io.crosswind.planner.algebra.Relation.SetOperator;
+import io.crosswind.planner.algebra.Relation.Sort;
+import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Constant;
+import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Scalars;
+import io.crosswind.planner.algebra.SortKey;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.SqlDialect;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Prints one statement. Each operator adds its clause to the SELECT of its input if that keeps the
+ * meaning, and otherwise first makes that SELECT a materialized derived table.
+ */
+final class StatementPrinter {
+  /** A longer expression is not repeated, so that the text grows linearly with the relation. */
+  private static final int MAX_REPEATED_LENGTH = 2_000;
+
+  private final Function<Scan, SourceTable> tableFinder;
+  private final Constants constants;
+  private final SqlDialect dialect;
+  private int aliasCount;
+
+  StatementPrinter(
+      Function<Scan, SourceTable> tableFinder, Constants constants, SqlDialect dialect) {
+    this.tableFinder = tableFinder;
+    this.constants = constants;
+    this.dialect = dialect;
+  }
+
+  String printStatement(Relation relation) {
+    SelectBlock block = printRelation(relation);
+    return block.formatSelect(
+        relation.columns().stream().map(block::getColumn).map(OutputColumn::formatTarget).toList(),
+        "");
+  }
+
+  private SelectBlock printRelation(Relation relation) {
+    return switch (relation) {
+      case Scan scan -> printScan(scan);
+      case Input input -> printInput(input);
+      case Filter filter -> printFilter(filter);
+      case Project project -> printProject(project);
+      case Join join -> printJoin(join);
+      case Aggregate aggregate -> printAggregate(aggregate);
+      case Sort sort -> printSort(sort.input(), sort.order());
+      case Limit limit -> printLimit(limit);
+      case SetOperation union when union.operator() == SetOperator.UNION_ALL -> printUnion(union);
+      default ->
+          throw new IllegalArgumentException(
+              "a MySQL source cannot evaluate " + relation.getClass().getSimpleName());
+    };
+  }
+
+  private SelectBlock printScan(Scan scan) {
+    SourceTable table = tableFinder.apply(scan);
+    if (scan.sample() != null) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "source \"%s\": MySQL has no TABLESAMPLE; filter with random() instead"
+              .formatted(table.source()));
+    }
+    return new ScanPrinter(table, createAlias(), dialect)
+        .printScan(scan.columnNames(), scan.columns());
+  }
+
+  private SelectBlock printInput(Input input) {
+    List<ValueKind> kinds =
+        input.columns().stream().map(each -> ValueKind.of(each.type())).toList();
+    String name = createAlias();
+    var block = new SelectBlock();
+    block.fromItems.add(name);
+    List<Operand> operands =
+        IntStream.range(0, kinds.size())
+            .mapToObj(index ->
+                Operand.ofExpression(
+                    MySqlText.formatCast("c" + index, kinds.get(index), dialect), kinds.get(index)))
+            .toList();
+    block.limit = " LIMIT " + StatementTemplate.formatRowCount(input.index());
+    String select =
+        "WITH %s (%s) AS (%s) %s"
+            .formatted(
+                name,
+                IntStream.range(0, kinds.size())
+                    .mapToObj(index -> "c" + index)
+                    .collect(joining(", ")),
+                StatementTemplate.formatRows(input.index(), kinds),
+                block.formatSelect(listTargets(operands), ""));
+    return createBlock(select, input.columns(), operands);
+  }
+
+  private SelectBlock printFilter(Filter filter) {
+    SelectBlock block = printUnlimited(filter.input());
+    addConditions(block, filter.condition());
+    for (Variable column : Scalars.listVariables(filter.condition())) {
+      if (Scalars.rejectsNulls(filter.condition(), Set.of(column))) {
+        block.columns.put(column, block.getColumn(column).withNotNull(true));
+      }
+    }
+    return block;
+  }
+
+  private SelectBlock printProject(Project project) {
+    SelectBlock block = printRelation(project.input());
+    Map<Variable, Operand> columns = new HashMap<>();
+    for (Assignment assignment : project.assignments()) {
+      columns.put(
+          assignment.variable(),
+          assignment.value() instanceof Variable variable
+              ? block.getColumn(variable)
+              : createPrinter(block).printScalar(assignment.value()));
+    }
+    block.columns.clear();
+    block.columns.putAll(columns);
+    return columns.values().stream().anyMatch(each -> each.sql().length() > MAX_REPEATED_LENGTH)
+        ? nestBlock(block, project.columns())
+        : block;
+  }
+
+  private SelectBlock printJoin(Join join) {
+    SelectBlock left = printUnordered(join.left());
+    SelectBlock right = printUnordered(join.right());
+    if (join.kind() == JoinKind.LEFT
+        && !join.right().columns().stream().map(right::getColumn).allMatch(Operand::isColumn)) {
+      right = nestBlock(right, join.right().columns());
+    }
+    Map<Variable, Operand> rightColumns = new HashMap<>(right.columns);
+    left.columns.forEach(right.columns::putIfAbsent);
+    addConditions(right, join.condition());
+    switch (join.kind()) {
+      case INNER -> {
+        left.fromItems.addAll(right.fromItems);
+        left.conditions.addAll(right.conditions);
+        left.guards.addAll(right.guards);
+        left.columns.putAll(rightColumns);
+      }
+      case LEFT -> {
+        String item =
+            "(%s LEFT JOIN %s ON %s)"
+                .formatted(
+                    left.formatFrom(),
+                    right.formatFrom(),
+                    right.listConjuncts().isEmpty()
+                        ? "TRUE"
+                        : String.join(" AND ", right.listConjuncts()));
+        left.fromItems.clear();
+        left.fromItems.add(item);
+        rightColumns.forEach(
+            (variable, operand) -> left.columns.put(variable, operand.withNotNull(false)));
+      }
+      case SEMI, ANTI ->
+          left.conditions.add(
+              (join.kind() == JoinKind.ANTI ? "NOT " : "")
+                  + "EXISTS ("
+                  + right.formatSelect(List.of(), "")
+                  + ")");
+      case FULL -> throw new IllegalArgumentException("a MySQL source cannot evaluate a FULL JOIN");
+    }
+    return left;
+  }
+
+  private SelectBlock printAggregate(Aggregate aggregate) {
+    SelectBlock block = printUnordered(aggregate.input());
+    List<Operand> operands = new ArrayList<>();
+    for (Variable key : aggregate.keys()) {
+      Operand operand = block.readColumn(key);
+      operands.add(
+          operand
+              .deriveExpression(SelectBlock.getSortableSql(operand))
+              .withNotNull(operand.isNotNull()));
+    }
+    aggregate.calls().forEach(call -> operands.add(createPrinter(block).printAggregate(call)));
+    if (operands.isEmpty()) {
+      operands.add(Operand.ofExpression("COUNT(*)", ValueKind.INTEGER));
+    }
+    // Without ORDER BY NULL, MariaDB sorts the groups.
+    String groupBy =
+        aggregate.keys().isEmpty()
+            ? ""
+            : IntStream.rangeClosed(1, aggregate.keys().size())
+                .mapToObj(Integer::toString)
+                .collect(joining(", ", " GROUP BY ", " ORDER BY NULL"));
+    return createBlock(
+        block.formatSelect(listTargets(operands), groupBy), aggregate.columns(), operands);
+  }
+
+  /** An empty {@code order} keeps that of the input. */
+  private SelectBlock printSort(Relation input, List<SortKey> order) {
+    SelectBlock block = printUnlimited(input);
+    if (!order.isEmpty()) {
+      block.order =
+          order.stream()
+              .map(key ->
+                  new SelectBlock.OrderKey(
+                      block.readColumn(key.variable()), key.isDescending(), key.areNullsFirst()))
+              .toList();
+    }
+    return block;
+  }
+
+  /** A barrier has no effect, because no expression raises an error that reveals a value. */
+  private SelectBlock printLimit(Limit limit) {
+    SelectBlock block = printSort(limit.input(), limit.order());
+    if (!limit.isBarrier()) {
+      String offset = requireNonNullElse(((Constant) limit.offset()).text(), "0");
+      block.limit =
+          " LIMIT "
+              + requireNonNullElse(((Constant) limit.count()).text(), Long.toString(Long.MAX_VALUE))
+              + (offset.equals("0") ? "" : " OFFSET " + offset);
+    }
+    return block;
+  }
+
+  private SelectBlock printUnion(SetOperation union) {
+    List<String> selects = new ArrayList<>();
+    List<Operand> operands = new ArrayList<>();
+    for (Relation input : union.inputs()) {
+      SelectBlock block = printRelation(input);
+      List<Operand> own = input.columns().stream().map(block::getColumn).toList();
+      selects.add("(" + block.formatSelect(listTargets(own), "") + ")");
+      for (int index = 0; index < own.size(); index++) {
+        if (index == operands.size()) {
+          operands.add(own.get(index).withNotNull(false));
+        } else if (!own.get(index).isShort()) {
+          operands.set(index, own.get(index).withNotNull(false));
+        }
+      }
+    }
+    return createBlock(String.join(" UNION ALL ", selects), union.columns(), operands);
+  }
+
+  private void addConditions(SelectBlock block, Scalar condition) {
+    for (Scalar conjunct : Scalars.listConjuncts(condition)) {
+      block.conditions.add(createPrinter(block).printCondition(conjunct));
+    }
+  }
+
+  private SelectBlock printUnlimited(Relation relation) {
+    SelectBlock block = printRelation(relation);
+    return block.limit.isEmpty() ? block : nestBlock(block, relation.columns());
+  }
+
+  private SelectBlock printUnordered(Relation relation) {
+    SelectBlock block = printUnlimited(relation);
+    block.order = List.of();
+    return block;
+  }
+
+  /** A derived table has no order, so the new SELECT sorts again. */
+  private SelectBlock nestBlock(SelectBlock block, List<Variable> columns) {
+    List<Operand> operands = new ArrayList<>(columns.stream().map(block::getColumn).toList());
+    block.order.forEach(key -> operands.add(key.operand()));
+    block.limit = block.limit.isEmpty() ? " LIMIT " + MySqlText.MAX_ROW_COUNT : block.limit;
+    SelectBlock outer =
+        createBlock(block.formatSelect(listTargets(operands), ""), columns, operands);
+    outer.order =
+        IntStream.range(0, block.order.size())
+            .mapToObj(index -> {
+              SelectBlock.OrderKey key = block.order.get(index);
+              return new SelectBlock.OrderKey(
+                  bindColumn(key.operand(), columns.size() + index),
+                  key.isDescending(),
+                  key.areNullsFirst());
+            })
+            .toList();
+    return outer;
+  }
+
+  /** Returns a SELECT from {@code select}, whose first {@code operands} are {@code columns}. */
+  private SelectBlock createBlock(String select, List<Variable> columns, List<Operand> operands) {
+    var block = new SelectBlock();
+    block.fromItems.add("(" + select + ") " + createAlias());
+    for (int index = 0; index < columns.size(); index++) {
+      block.columns.put(columns.get(index), bindColumn(operands.get(index), index));
+    }
+    return block;
+  }
+
+  /** Returns the column {@code index} of the newest derived table. */
+  private Operand bindColumn(Operand inner, int index) {
+    String sql = "t" + aliasCount + ".c" + index;
+    ValueKind kind = inner.kind();
+    return new Operand(
+        kind.isTemporal() && kind != ValueKind.DATE
+            ? MySqlText.formatCast(sql, kind, dialect)
+            : sql,
+        kind,
+        null,
+        inner.origin(),
+        true,
+        inner.isNotNull(),
+        inner.isShort());
+  }
+
+  private static List<String> listTargets(List<Operand> operands) {
+    return IntStream.range(0, operands.size())
+        .mapToObj(index -> operands.get(index).sql() + " AS c" + index)
+        .toList();
+  }
+
+  private ExpressionPrinter createPrinter(SelectBlock block) {
+    return new ExpressionPrinter(block, constants, dialect);
+  }
+
+  private String createAlias() {
+    return "t" + ++aliasCount;
+  }
+}

@@ -1,0 +1,265 @@
+package io.crosswind.server.source.mysql;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import com.google.common.base.Utf8;
+import io.crosswind.planner.dialect.mysql.MySqlDialect;
+import io.crosswind.planner.dialect.mysql.MySqlText;
+import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.schema.Column;
+import io.crosswind.planner.schema.NativeColumn;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.SqlDialect;
+import io.crosswind.planner.schema.TableMapping;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.planner.schema.TableTraits;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.source.mysql.MySqlConnection.Row;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Describes the tables of a connection's database. Confined to one thread. */
+final class TableImporter {
+  private static final int PAGE_BYTE_COUNT = 8_192;
+  private static final int MAX_NAME_BYTE_COUNT = 63;
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
+  /** No PostgreSQL table can have a column of such a name. */
+  private static final Set<String> SYSTEM_COLUMN_NAMES =
+      Set.of("tableoid", "xmin", "cmin", "xmax", "cmax", "ctid");
+
+  private static final String TABLES_SQL =
+      """
+      SELECT table_schema, table_name, table_type, table_rows, data_length, table_comment
+      FROM information_schema.tables WHERE table_schema = DATABASE()%s\
+      """;
+
+  private static final String COLUMNS_SQL =
+      """
+      SELECT table_name, column_name, data_type, column_type,
+        COALESCE(numeric_precision, character_maximum_length), COALESCE(numeric_scale, datetime_precision),
+        collation_name, is_nullable, extra, column_comment, privileges
+      FROM information_schema.columns WHERE table_schema = DATABASE()%s ORDER BY ordinal_position\
+      """;
+
+  private static final String INDEXES_SQL =
+      """
+      SELECT table_name, index_name, non_unique, column_name FROM information_schema.statistics
+      WHERE table_schema = DATABASE()%s AND index_type = 'BTREE' ORDER BY seq_in_index\
+      """;
+
+  /** A table whose definition the account may read. */
+  record Entry(
+      TableName name, TableDefinition definition, long rowCount, long pageCount, String comment) {}
+
+  private final MySqlConnection connection;
+  private final String source;
+  private final String condition;
+  private final List<String> warnings = new ArrayList<>();
+
+  /** {@code onlyName} is null for all tables. */
+  TableImporter(MySqlConnection connection, String source, @Nullable String onlyName) {
+    this.connection = connection;
+    this.source = source;
+    condition = onlyName == null ? "" : " AND table_name = " + MySqlText.quoteLiteral(onlyName);
+  }
+
+  /** Returns one sentence for each object that the last import has omitted or cannot read. */
+  List<String> getWarnings() {
+    return warnings;
+  }
+
+  /** Returns the tables in the order of their names. */
+  List<Entry> listEntries() {
+    warnings.clear();
+    Map<TableName, Row> rows = new TreeMap<>(Comparator.comparing(TableName::name));
+    for (Row row : readRows(TABLES_SQL)) {
+      if (!Set.of("BASE TABLE", "SYSTEM VERSIONED").contains(row.getString(2))) {
+        warnings.add(
+            "%s \"%s\" is omitted, because only base tables have verifiable snapshots"
+                .formatted(row.getString(2).toLowerCase(Locale.ROOT), row.getString(1)));
+      } else if (hasValidLength(row.getString(1), "table \"%s\"".formatted(row.getString(1)))) {
+        rows.put(new TableName(row.getString(0), row.getString(1)), row);
+      }
+    }
+    Map<TableName, TableDefinition> definitions =
+        TableDefinition.readDefinitions(connection, List.copyOf(rows.keySet()));
+    List<Entry> entries = new ArrayList<>();
+    rows.forEach((name, row) -> {
+      TableDefinition definition = definitions.getOrDefault(name, TableDefinition.DENIED);
+      if (definition.isTable()) {
+        entries.add(
+            new Entry(
+                name,
+                definition,
+                row.getLong(3),
+                Math.max(1, row.getLong(4) / PAGE_BYTE_COUNT),
+                row.getString(5)));
+      } else {
+        warnings.add(describeMissingGrant(name));
+      }
+    });
+    return entries;
+  }
+
+  /** The columns belong to a definition only if that is the same before and after they are read. */
+  List<SourceTable> importTables() {
+    for (int attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
+      List<Entry> entries = listEntries();
+      Map<String, List<Row>> columns = readRowsByTable(COLUMNS_SQL);
+      Map<String, List<Row>> indexes = readRowsByTable(INDEXES_SQL);
+      Map<TableName, TableDefinition> definitions =
+          TableDefinition.readDefinitions(connection, entries.stream().map(Entry::name).toList());
+      if (entries.stream()
+          .allMatch(entry ->
+              entry.definition().equals(definitions.get(entry.name()))
+                  && columns.containsKey(entry.name().name()))) {
+        return entries.stream()
+            .flatMap(entry ->
+                createTable(
+                    entry,
+                    columns.getOrDefault(entry.name().name(), List.of()),
+                    indexes.getOrDefault(entry.name().name(), List.of()))
+                    .stream())
+            .toList();
+      }
+    }
+    throw MySqlErrors.createTransientFailure(
+        SqlState.SERIALIZATION_FAILURE,
+        "tables were altered during each of %d imports".formatted(MAX_ATTEMPT_COUNT));
+  }
+
+  private List<Row> readRows(String sql) {
+    return connection.executeQuery(sql.formatted(condition));
+  }
+
+  private Map<String, List<Row>> readRowsByTable(String sql) {
+    return readRows(sql).stream().collect(groupingBy(row -> row.getString(0)));
+  }
+
+  private Optional<SourceTable> createTable(
+      Entry entry, List<Row> columnRows, List<Row> indexRows) {
+    if (!columnRows.stream().allMatch(row -> row.getString(10).contains("select"))) {
+      warnings.add(describeMissingGrant(entry.name()));
+      return Optional.empty();
+    }
+    if (!entry.definition().hasSnapshots()) {
+      warnings.add(MySqlSchemaReader.describeEngine(entry.name(), entry.definition().getEngine()));
+    }
+    List<Column> columns = new ArrayList<>();
+    Map<String, NativeColumn> nativeColumns = new LinkedHashMap<>();
+    Map<String, String> comments = new TreeMap<>(Map.of("", entry.comment()));
+    Set<String> storedNames =
+        columnRows.stream().map(row -> row.getString(1)).collect(Collectors.toSet());
+    for (Row row : columnRows) {
+      var column =
+          new NativeColumn(
+              row.getString(1),
+              row.getString(2),
+              row.getString(3).matches("\\w+(\\([\\d,]+\\))? unsigned.*"),
+              row.getLong(4),
+              (int) row.getLong(5),
+              row.getString(6));
+      String subject =
+          "column \"%s\" of table \"%s\"".formatted(column.name(), entry.name().name());
+      String name = column.name();
+      while (SYSTEM_COLUMN_NAMES.contains(name)
+          || (!name.equals(column.name()) && storedNames.contains(name))) {
+        name += "_";
+      }
+      ValueType type = TypeMapping.findType(column).orElse(null);
+      if (type == null) {
+        warnings.add(
+            "%s is omitted, because its type %s has no mapping".formatted(subject, column.type()));
+      } else if (hasValidLength(name, subject)) {
+        columns.add(
+            new Column(
+                name,
+                type,
+                row.getString(7).equals("NO"),
+                row.getString(8).matches("(VIRTUAL|STORED) GENERATED.*")));
+        nativeColumns.put(name, column);
+        comments.put(name, row.getString(9));
+      }
+    }
+    comments.values().removeIf(comment -> comment.isEmpty() || comment.contains("\0"));
+    Map<String, SourceTable.Index> indexes = mapIndexes(indexRows, nativeColumns);
+    SourceTable.Index primary = indexes.get("PRIMARY");
+    // A virtual column of MariaDB may call RAND() or NOW().
+    boolean isDeterministic =
+        entry.definition().hasSnapshots()
+            && (connection.getDialect() == SqlDialect.MYSQL
+                || columnRows.stream().noneMatch(row -> row.getString(8).startsWith("VIRTUAL")));
+    return Optional.of(
+        new SourceTable(
+            source,
+            entry.name(),
+            List.copyOf(columns),
+            primary != null && primary.isUnique() ? primary.columns() : List.of(),
+            List.copyOf(indexes.values()),
+            /* isHeap= */ false,
+            (double) entry.rowCount(),
+            entry.pageCount(),
+            Map.of(),
+            entry.definition().computeHash(),
+            /* allVisibleFraction= */ 1,
+            TableTraits.ofNativeTable(isDeterministic, nativeColumns),
+            TableMapping.IDENTITY,
+            comments,
+            /* needsPlanHints= */ false));
+  }
+
+  /** Returns, by name, the leading columns of each index that a statement can search. */
+  private Map<String, SourceTable.Index> mapIndexes(
+      List<Row> indexRows, Map<String, NativeColumn> nativeColumns) {
+    Map<String, String> searchableNames = new HashMap<>();
+    nativeColumns.forEach((name, column) -> {
+      if (MySqlDialect.isIndexable(column, connection.getDialect())) {
+        searchableNames.put(column.name(), name);
+      }
+    });
+    Map<String, SourceTable.Index> indexes = new TreeMap<>();
+    indexRows.stream()
+        .collect(groupingBy(row -> row.getString(1)))
+        .forEach((indexName, rows) -> {
+          List<String> prefix =
+              rows.stream()
+                  .map(row -> searchableNames.get(row.getString(3)))
+                  .takeWhile(Objects::nonNull)
+                  .toList();
+          if (!prefix.isEmpty()) {
+            indexes.put(
+                indexName,
+                new SourceTable.Index(
+                    prefix, rows.getFirst().getLong(2) == 0 && prefix.size() == rows.size()));
+          }
+        });
+    return indexes;
+  }
+
+  private boolean hasValidLength(String name, String subject) {
+    if (Utf8.encodedLength(name) > MAX_NAME_BYTE_COUNT) {
+      warnings.add(
+          "%s is omitted, because its name has more than %d bytes"
+              .formatted(subject, MAX_NAME_BYTE_COUNT));
+      return false;
+    }
+    return true;
+  }
+
+  private static String describeMissingGrant(TableName table) {
+    return "table \"%s\" is omitted, because the account lacks SELECT on the whole table"
+        .formatted(table.name());
+  }
+}

@@ -1,0 +1,136 @@
+package io.crosswind.server.source.mysql;
+
+import io.crosswind.server.concurrent.CancellationToken;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/** The connections that run statements, each in a numbered slot. Thread-safe. */
+final class WorkerPool {
+  private record IdleWorker(MySqlConnection connection, long releaseNanos) {}
+
+  private final IntFunction<MySqlConnection> opener;
+  private final ControlConnection control;
+  private final CancellationToken sessionToken;
+  private final Map<MySqlConnection, Integer> slotsByWorker = new HashMap<>();
+  private final BitSet usedSlots = new BitSet();
+
+  /** The most recently used first. */
+  private final Deque<IdleWorker> idleWorkers = new ArrayDeque<>();
+
+  private CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
+  private int maxSize;
+
+  /** {@code opener} logs in and claims a slot. */
+  WorkerPool(
+      IntFunction<MySqlConnection> opener,
+      ControlConnection control,
+      CancellationToken sessionToken) {
+    this.opener = opener;
+    this.control = control;
+    this.sessionToken = sessionToken;
+  }
+
+  synchronized int getMaxSize() {
+    return maxSize;
+  }
+
+  synchronized void setMaxSize(int newMaxSize) {
+    maxSize = newMaxSize;
+    signalChange();
+  }
+
+  synchronized int getBusyCount() {
+    return slotsByWorker.size() - idleWorkers.size();
+  }
+
+  MySqlConnection acquireWorker(CancellationToken cancellation) {
+    while (true) {
+      CompletableFuture<Boolean> change;
+      synchronized (this) {
+        sessionToken.throwIfCancelled();
+        if (!idleWorkers.isEmpty()) {
+          return idleWorkers.removeFirst().connection();
+        }
+        change = usedSlots.cardinality() < maxSize ? startLogin() : nextChange;
+      }
+      cancellation.await(change);
+    }
+  }
+
+  /** {@code worker} is outside any transaction, or closed. */
+  synchronized void releaseWorker(MySqlConnection worker) {
+    if (worker.isClosed() || sessionToken.isCancelled() || usedSlots.cardinality() > maxSize) {
+      removeWorker(worker);
+    } else {
+      idleWorkers.addFirst(new IdleWorker(worker, System.nanoTime()));
+    }
+    signalChange();
+  }
+
+  /** Closes the connections that have been idle for {@code timeout}. */
+  synchronized void closeIdleWorkers(Duration timeout) {
+    while (!idleWorkers.isEmpty()
+        && System.nanoTime() - idleWorkers.getLast().releaseNanos() >= timeout.toNanos()) {
+      removeWorker(idleWorkers.removeLast().connection());
+      signalChange();
+    }
+  }
+
+  /** Closes all connections after the session has closed, and returns those that were in use. */
+  synchronized List<MySqlConnection> closeWorkers() {
+    closeIdleWorkers(Duration.ZERO);
+    slotsByWorker.keySet().forEach(MySqlConnection::close);
+    signalChange();
+    return List.copyOf(slotsByWorker.keySet());
+  }
+
+  /** A login outlives a cancelled request, and then serves the next one. */
+  private CompletableFuture<Boolean> startLogin() {
+    int slot = usedSlots.nextClearBit(0);
+    usedSlots.set(slot);
+    return CompletableFuture.supplyAsync(() -> opener.apply(slot), Thread::startVirtualThread)
+        .whenComplete((worker, _) -> {
+          synchronized (this) {
+            if (worker == null) {
+              usedSlots.clear(slot);
+              signalChange();
+            } else {
+              slotsByWorker.put(worker, slot);
+              releaseWorker(worker);
+            }
+          }
+        })
+        .thenApply(_ -> true);
+  }
+
+  /** The server continues a statement after its socket has closed. */
+  private void removeWorker(MySqlConnection worker) {
+    Integer slot = slotsByWorker.remove(worker);
+    if (slot == null) {
+      return;
+    }
+    Thread.startVirtualThread(() -> {
+      if (worker.isClosed()) {
+        control.killWorker(worker.getId(), /* keepsConnection= */ false);
+      } else {
+        worker.logOut();
+      }
+      synchronized (this) {
+        usedSlots.clear(slot);
+        signalChange();
+      }
+    });
+  }
+
+  private void signalChange() {
+    nextChange.complete(true);
+    nextChange = new CompletableFuture<>();
+  }
+}
