@@ -2,12 +2,14 @@ package io.crosswind.server.catalog;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Suppliers;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.TimeZoneAgreement;
 import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.config.SourceConfig;
 import io.crosswind.server.exchange.Exchange;
@@ -97,13 +99,17 @@ public final class TimeZoneComparison implements TimeZoneAgreement {
     this.config = config;
     this.membership = membership;
     this.exchange = exchange;
-    this.localDigestReader = localDigestReader;
+    // All nodes ask at about the same time.
+    Supplier<String> allZonesDigest =
+        Suppliers.memoizeWithExpiration(() -> localDigestReader.apply(ALL_ZONES), RETRY_INTERVAL);
+    this.localDigestReader =
+        zone -> zone.equals(ALL_ZONES) ? allZonesDigest.get() : localDigestReader.apply(zone);
     exchange.registerCallHandler(
         DigestRequest.class,
         (_, request) ->
             new DigestResponse(
                 request.zone().equals(ALL_ZONES)
-                    ? localDigestReader.apply(ALL_ZONES)
+                    ? allZonesDigest.get()
                     : gateway.readSchema(
                         request.server(),
                         DIGEST_IDLE_SECONDS,
@@ -114,6 +120,31 @@ public final class TimeZoneComparison implements TimeZoneAgreement {
   /** Returns whether the time zone database defines {@code zone}. */
   public static boolean hasRules(String zone) {
     return !FIXED_OFFSET.matcher(zone).matches();
+  }
+
+  /**
+   * Requests the missing digests of the live nodes without waiting, so that {@link #agreesWithNode}
+   * need not wait for one node after another.
+   */
+  public void prefetchNodeDigests() {
+    for (NodeConfig node : membership.listNodes()) {
+      if (membership.isAlive(node.id())) {
+        DigestRequest request =
+            node.id().equals(membership.getLocalNode())
+                ? new DigestRequest(LOCAL_SERVER, ALL_ZONES, 0)
+                : new DigestRequest(node.id(), ALL_ZONES, membership.getIncarnation(node.id()));
+        if (entries.getIfPresent(request) == null) {
+          // A node that is still starting does not answer, and must not count as different.
+          var _ =
+              getDigest(request)
+                  .thenAccept(digest -> {
+                    if (digest.equals(UNKNOWN)) {
+                      entries.invalidate(request);
+                    }
+                  });
+        }
+      }
+    }
   }
 
   /** Returns whether {@code node} is known to have this node's time zone database. */

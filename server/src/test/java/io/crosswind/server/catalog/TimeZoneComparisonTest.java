@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,6 +24,8 @@ class TimeZoneComparisonTest {
   void agreesOnlyWithANodeThatHasTheSameZoneFiles(@TempDir Path directory) throws IOException {
     ClusterConfig config = TestConfigs.createConfig(directory, 3, "sources: []\n");
     List<TimeZoneComparison> comparisons = new ArrayList<>();
+
+    List<String> readingNodes = new CopyOnWriteArrayList<>();
 
     try (Closer closer = Closer.create()) {
       for (String node : List.of("n0", "n1", "n2")) {
@@ -44,10 +47,17 @@ class TimeZoneComparisonTest {
                 membership,
                 exchange,
                 gateway,
-                _ -> node.equals("n2") ? "2026b" : "2026a"));
+                _ -> {
+                  readingNodes.add(node);
+                  return node.equals("n2") ? "2026b" : "2026a";
+                }));
         exchange.start();
       }
 
+      TestPostgres.waitUntil(() -> {
+        comparisons.getFirst().prefetchNodeDigests();
+        return readingNodes.containsAll(List.of("n0", "n1", "n2"));
+      });
       TestPostgres.waitUntil(() -> comparisons.getFirst().agreesWithNode("n1"));
       assertThat(comparisons.getFirst().agreesWithNode("n2")).isFalse();
     }

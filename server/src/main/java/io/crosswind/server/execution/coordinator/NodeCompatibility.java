@@ -29,6 +29,11 @@ public final class NodeCompatibility {
     this.timeZones = timeZones;
   }
 
+  /** See {@link TimeZoneComparison#prefetchNodeDigests}. */
+  void prefetchVersions() {
+    timeZones.prefetchNodeDigests();
+  }
+
   void recordLibraryMismatch(String node) {
     mismatchedIncarnations.put(node, membership.getIncarnation(node));
   }

@@ -75,6 +75,7 @@ final class WarmUp {
         && !tables.isEmpty()
         && (round < WarmUpQueries.countForms() || workNanos < MAX_DURATION.toNanos())
         && System.nanoTime() - deadlineNanos < 0) {
+      services.nodeCompatibility().prefetchVersions();
       if (!isIdle.getAsBoolean()) {
         hasSeenQuery = true;
         Uninterruptibles.sleepUninterruptibly(PAUSE);
