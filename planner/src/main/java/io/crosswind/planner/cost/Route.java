@@ -1,6 +1,10 @@
 package io.crosswind.planner.cost;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,9 +55,7 @@ public record Route(@Nullable String relayNode, LinkState link) {
         continue;
       }
       LinkState second = state.getLink(relayNode, toNode);
-      if (!second.isUp()
-          || first.equals(LinkState.UNMEASURED)
-          || second.equals(LinkState.UNMEASURED)) {
+      if (!isUsable(first) || !isUsable(second)) {
         continue;
       }
       LinkState relayed = concatenateLinks(first, second);
@@ -64,6 +66,48 @@ public record Route(@Nullable String relayNode, LinkState link) {
       }
     }
     return best;
+  }
+
+  /**
+   * Returns the fastest route between two regions that shares no link with the route through {@code
+   * usedRelay}, which is null for the direct link.
+   */
+  public static Optional<Route> findDisjointRoute(
+      ClusterState state,
+      String fromNode,
+      String toNode,
+      @Nullable String usedRelay,
+      double byteCount) {
+    ClusterState.NodeState from = state.nodes().get(fromNode);
+    ClusterState.NodeState to = state.nodes().get(toNode);
+    if (from == null || to == null || isInRegionOf(from, to)) {
+      return Optional.empty();
+    }
+    ClusterState.NodeState used = usedRelay == null ? null : state.nodes().get(usedRelay);
+    List<Route> routes = new ArrayList<>();
+    LinkState direct = state.getLink(fromNode, toNode);
+    if (usedRelay != null && direct.isUp()) {
+      routes.add(new Route(null, direct));
+    }
+    state
+        .nodes()
+        .forEach((relayNode, relay) -> {
+          if (!isInRegionOf(relay, from)
+              && !isInRegionOf(relay, to)
+              && !isInRegionOf(relay, used)) {
+            LinkState first = state.getLink(fromNode, relayNode);
+            LinkState second = state.getLink(relayNode, toNode);
+            if (isUsable(first) && isUsable(second)) {
+              routes.add(new Route(relayNode, concatenateLinks(first, second)));
+            }
+          }
+        });
+    return routes.stream()
+        .min(Comparator.comparingDouble(route -> route.link.predictSeconds(byteCount)));
+  }
+
+  private static boolean isUsable(LinkState link) {
+    return link.isUp() && !link.equals(LinkState.UNMEASURED);
   }
 
   /** A link with a queue has a transfer of its own, from which a detour takes half of the rate. */

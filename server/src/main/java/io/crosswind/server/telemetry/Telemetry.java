@@ -1,6 +1,7 @@
 package io.crosswind.server.telemetry;
 
 import io.crosswind.planner.cost.ClusterCostModel;
+import io.crosswind.planner.cost.ClusterState;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.QueryEstimate;
 import io.crosswind.planner.cost.WorkModel;
@@ -12,6 +13,9 @@ import java.util.List;
 public interface Telemetry {
   /** Returns a view that is at most 10 ms old, with the work that this node has reserved. */
   ClusterCostModel getCostModel();
+
+  /** Returns the state as of this node's last report, without blocking. */
+  ClusterState getRecentState();
 
   /** Returns the overlay of the work model that has {@code key}. Few are kept. */
   WorkModel getPrivateWorkModel(int key);

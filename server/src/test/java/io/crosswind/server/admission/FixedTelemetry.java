@@ -24,6 +24,11 @@ final class FixedTelemetry implements Telemetry {
   double backlogFactor = 1;
 
   @Override
+  public ClusterState getRecentState() {
+    return cluster.build();
+  }
+
+  @Override
   public ClusterCostModel getCostModel() {
     ClusterState state = cluster.build();
     for (Stage stage : reservedStages) {

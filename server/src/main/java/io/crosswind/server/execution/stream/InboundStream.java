@@ -47,7 +47,9 @@ public final class InboundStream {
 
   /** Accepts chunks in any order and any number of times. A failure reaches the spool's readers. */
   public void receiveChunk(StreamChunk chunk) {
-    lastRelay = chunk.relay();
+    if (!chunk.isBackup()) {
+      lastRelay = chunk.relay();
+    }
     if (routeChange == null) {
       routeChange = chunk.routeChange();
     }

@@ -67,6 +67,10 @@ final class RouteWindow {
     return deliveredByteCount;
   }
 
+  long getInFlightByteCount() {
+    return inFlightByteCount;
+  }
+
   void releaseBytes(int byteCount) {
     inFlightByteCount -= byteCount;
   }

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>TCP loses a chunk only with its connection, so a chunk that is queued or in TCP is never sent
  * again on its route. If the route falls behind and a better one has room, a queued chunk is
  * withdrawn and moves there, and one in TCP is copied there. See journal/exchange-slow-links.md.
+ *
+ * <p>Apart from that, a chunk may get one best-effort backup copy on a route that a {@link
+ * BackupRouter} chooses. It is never resent, and no timeout depends on it.
  */
 final class SendWindow {
   /** The exchange sends chunks up to this size apart from the bulk queues. */
@@ -56,6 +60,12 @@ final class SendWindow {
   /** The paths of one stream to the target node. A null relay is the direct link. */
   interface Link {
     Transmission sendChunk(StreamChunk chunk, @Nullable String relay, boolean isShortStream);
+
+    Transmission sendBackup(StreamChunk chunk, @Nullable String relay);
+
+    /** See {@link BackupRouter#findBackup}. */
+    Optional<BackupRouter.Backup> findBackup(
+        @Nullable String relay, long byteCount, long backlogByteCount, boolean isLast);
 
     /** Returns whether a link of the route through {@code relay} has missed a heartbeat. */
     boolean isSilent(@Nullable String relay);
@@ -95,6 +105,9 @@ final class SendWindow {
     final long sentNanos;
     final long deliveredBeforeByteCount;
 
+    /** The bytes in flight on the route once the copy had been added. */
+    final long backlogByteCount;
+
     /** When the copy was last seen queued or in TCP. */
     long inTransitNanos;
 
@@ -109,6 +122,7 @@ final class SendWindow {
       this.transmission = transmission;
       this.sentNanos = sentNanos;
       this.deliveredBeforeByteCount = deliveredBeforeByteCount;
+      backlogByteCount = route.getInFlightByteCount();
       inTransitNanos = sentNanos;
     }
   }
@@ -126,6 +140,7 @@ final class SendWindow {
     /** When a copy was first seen to have left its first link. */
     @Nullable Long firstDeliveryNanos;
 
+    @Nullable Copy backup;
     long firstSentNanos;
     int sendCount;
 
@@ -142,6 +157,14 @@ final class SendWindow {
 
     boolean isRepeatedSmall() {
       return isSmall() && sendCount > 1;
+    }
+
+    void removeAllCopies() {
+      removeCopies(_ -> true);
+      if (backup != null) {
+        backup.transmission.tryWithdraw();
+        backup.route.releaseBytes(byteCount);
+      }
     }
 
     void removeCopies(Predicate<Copy> isRemoved) {
@@ -188,6 +211,10 @@ final class SendWindow {
     }
     pending.flow.hasBackpressure = ack.hasBackpressure();
     lastProgressNanos = nanoClock.getAsLong();
+    if (pending.backup != null) {
+      pending.copies.add(pending.backup);
+      pending.backup = null;
+    }
     for (Copy copy : pending.copies) {
       // A small chunk has its own connection, and says nothing about the others.
       if (copy.number == ack.copyNumber() && !pending.isSmall()) {
@@ -240,7 +267,7 @@ final class SendWindow {
       PendingChunk pending = iterator.next();
       if (pending.flow.cancellation.isCancelled()) {
         iterator.remove();
-        pending.removeCopies(_ -> true);
+        pending.removeAllCopies();
         continue;
       }
       Copy copy = pending.copies.getLast();
@@ -267,8 +294,46 @@ final class SendWindow {
       if (mayRepeat(pending)) {
         rerouteChunk(pending, lateRoutes, nowNanos);
       }
+      if (!pending.isSmall()) {
+        sendBackupIfDue(pending, nowNanos);
+      }
     }
     admitChunks();
+  }
+
+  private void sendBackupIfDue(PendingChunk pending, long nowNanos) {
+    if (pending.backup != null || pending.sendCount > 1) {
+      return;
+    }
+    Copy first = pending.copies.getFirst();
+    Link link = pending.flow.link;
+    BackupRouter.Backup backup =
+        link.findBackup(
+                first.route.relay,
+                pending.byteCount,
+                first.backlogByteCount,
+                pending.chunk.isLast())
+            .orElse(null);
+    if (backup == null || nowNanos - first.sentNanos < backup.delayNanos()) {
+      return;
+    }
+    RouteWindow route = getRoute(backup.relay(), nowNanos);
+    if (route.hasRoom(pending.isShortStream) && !route.isSlow(nowNanos)) {
+      long deliveredByteCount =
+          route.recordSend(pending.byteCount, link.getRoundTripNanos(route.relay), nowNanos);
+      Transmission transmission =
+          link.sendBackup(
+              pending.chunk.createCopy(
+                  StreamChunk.BACKUP_COPY_NUMBER, pending.flow.routeChange, route.relay),
+              route.relay);
+      pending.backup =
+          new Copy(
+              StreamChunk.BACKUP_COPY_NUMBER, route, transmission, nowNanos, deliveredByteCount);
+    }
+  }
+
+  private RouteWindow getRoute(@Nullable String relay, long nowNanos) {
+    return routesByRelay.computeIfAbsent(relay, _ -> new RouteWindow(relay, nowNanos));
   }
 
   private boolean mayRepeat(PendingChunk pending) {
@@ -344,7 +409,7 @@ final class SendWindow {
     Link link = pending.flow.link;
     String relay =
         link.findRelay(pending.isShortStream ? pending.byteCount : LONG_STREAM_ROUTING_BYTES);
-    RouteWindow route = routesByRelay.computeIfAbsent(relay, _ -> new RouteWindow(relay, nowNanos));
+    RouteWindow route = getRoute(relay, nowNanos);
     RouteWindow direct = routesByRelay.get(null);
     return direct != null
             && !pending.isShortStream
@@ -381,6 +446,7 @@ final class SendWindow {
     }
     unacknowledged.put(pending.chunk.getId(), pending);
     transmitChunk(pending, route);
+    sendBackupIfDue(pending, pending.firstSentNanos);
     pending.admission.complete(true);
   }
 

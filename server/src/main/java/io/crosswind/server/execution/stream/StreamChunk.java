@@ -33,6 +33,8 @@ public record StreamChunk(
   /** The most bytes in one chunk, which bounds how long it delays others and what a loss costs. */
   static final int MAX_BYTE_COUNT = 128 << 10;
 
+  static final int BACKUP_COPY_NUMBER = -1;
+
   StreamChunk(
       long executionId,
       int streamId,
@@ -119,6 +121,11 @@ public record StreamChunk(
 
   public Id getId() {
     return new Id(executionId, streamId, sequence);
+  }
+
+  /** Returns whether this copy was sent beside the one on the stream's own route. */
+  public boolean isBackup() {
+    return copyNumber == BACKUP_COPY_NUMBER;
   }
 
   public Ack createAck(boolean hasBackpressure) {

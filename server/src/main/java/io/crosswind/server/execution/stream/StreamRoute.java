@@ -3,6 +3,7 @@ package io.crosswind.server.execution.stream;
 import io.crosswind.server.config.PlannerConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.exchange.Transmission;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ final class StreamRoute implements SendWindow.Link {
 
   private final Exchange exchange;
   private final String node;
+  private final BackupRouter backupRouter;
   private final boolean hasLiveCosts;
   private Exchange.@Nullable Router assumedRouter;
   private boolean isFixed;
@@ -26,10 +28,12 @@ final class StreamRoute implements SendWindow.Link {
       Exchange exchange,
       String node,
       PlannerConfig config,
+      BackupRouter backupRouter,
       Exchange.@Nullable Router assumedRouter) {
     this.assumedRouter = assumedRouter;
     this.exchange = exchange;
     this.node = node;
+    this.backupRouter = backupRouter;
     hasLiveCosts = config.liveCosts();
     isFixed = !config.reoptimization();
   }
@@ -40,6 +44,21 @@ final class StreamRoute implements SendWindow.Link {
     boolean isUrgent = isShortStream || chunk.isLast();
     return exchange.sendThrough(
         node, relay, chunk, isUrgent ? Exchange.Priority.URGENT_BULK : Exchange.Priority.BULK);
+  }
+
+  @Override
+  public Transmission sendBackup(StreamChunk chunk, @Nullable String relay) {
+    return exchange.sendThrough(node, relay, chunk, Exchange.Priority.BULK);
+  }
+
+  @Override
+  public Optional<BackupRouter.Backup> findBackup(
+      @Nullable String relay, long byteCount, long backlogByteCount, boolean isLast) {
+    return isFixed || !hasLiveCosts
+        ? Optional.empty()
+        : backupRouter
+            .findBackup(relay, byteCount, backlogByteCount, isLast)
+            .filter(backup -> !isSilent(backup.relay()));
   }
 
   /** The direct link's round trip stands for that of a relay's second link. */

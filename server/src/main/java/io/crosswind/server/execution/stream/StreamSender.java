@@ -19,12 +19,15 @@ public final class StreamSender {
   /** A chunk whose acknowledgement is discarded is sent again. */
   private static final int MAX_QUEUED_ACKNOWLEDGEMENT_COUNT = 100_000;
 
+  private final String localNode;
   private final Exchange exchange;
   private final Telemetry telemetry;
   private final Supplier<ClusterConfig> config;
   private final Map<String, SendWindow> windows = new ConcurrentHashMap<>();
 
-  public StreamSender(Exchange exchange, Telemetry telemetry, Supplier<ClusterConfig> config) {
+  public StreamSender(
+      String localNode, Exchange exchange, Telemetry telemetry, Supplier<ClusterConfig> config) {
+    this.localNode = localNode;
     this.config = config;
     this.exchange = exchange;
     this.telemetry = telemetry;
@@ -57,6 +60,7 @@ public final class StreamSender {
             exchange,
             targetNode,
             config.get().planner(),
+            new BackupRouter(telemetry::getRecentState, localNode, targetNode),
             assumed.isEmpty() ? null : createRouter(assumed, startNanos)),
         telemetry,
         cancellation);

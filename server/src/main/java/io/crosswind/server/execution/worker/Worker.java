@@ -51,7 +51,9 @@ public final class Worker implements AutoCloseable {
   public Worker(WorkerServices services, Supplier<ClusterConfig> config) {
     this.services = services;
     Exchange exchange = services.exchange();
-    streamSender = new StreamSender(exchange, services.telemetry(), config);
+    streamSender =
+        new StreamSender(
+            services.membership().getLocalNode(), exchange, services.telemetry(), config);
     exchange.registerHandler(
         Assignment.class,
         (coordinator, assignment) ->
@@ -205,7 +207,7 @@ public final class Worker implements AutoCloseable {
     StreamChunk.Ack ack = chunk.createAck(execution != null && execution.receiveChunk(chunk));
     // Acknowledging last limits the sender to the rate at which this node decodes and spools.
     services.exchange().send(sender, ack, Exchange.Priority.BACKGROUND);
-    if (chunk.relay() != null) {
+    if (chunk.relay() != null && !chunk.isBackup()) {
       // The sender may have left the direct link for a fault that this node has not noticed yet.
       services.exchange().sendThrough(sender, chunk.relay(), ack, Exchange.Priority.BACKGROUND);
     }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,6 +47,18 @@ class ReliableStreamTest {
     boolean isDirectLinkSilent;
     boolean hasFailed;
     long silenceNanos = Long.MAX_VALUE;
+    BackupRouter.Backup backup;
+
+    @Override
+    public Transmission sendBackup(StreamChunk chunk, String chosenRelay) {
+      return sendChunk(chunk, chosenRelay, false);
+    }
+
+    @Override
+    public Optional<BackupRouter.Backup> findBackup(
+        String usedRelay, long byteCount, long backlogByteCount, boolean isLast) {
+      return Optional.ofNullable(backup);
+    }
 
     @Override
     public long getSilenceNanos(String chosenRelay) {
@@ -92,6 +105,7 @@ class ReliableStreamTest {
     Random random = new Random(seed);
     var window = new SendWindow(nowNanos::get);
     link.sentChunks.clear();
+    link.backup = random.nextBoolean() ? new BackupRouter.Backup("relay", 0) : null;
     Path spillDirectory = Files.createTempDirectory("stream");
     Spool spool = new SpoolFactory(spillDirectory, 1 << 26, 0).createSpool();
     InboundStream stream = new InboundStream(0, spool);
@@ -254,6 +268,41 @@ class ReliableStreamTest {
         .forEach(chunk -> window.acknowledgeChunk(chunk.createAck(false)));
     advanceClock(20);
     assertThat(link.sentChunks).hasSize(14);
+  }
+
+  @Test
+  void copiesTheNewestLateChunksToTheBackupRouteOnceEach() {
+    link.backup = new BackupRouter.Backup("backup", 2 * TICK_NANOS);
+    for (int sequence = 0; sequence < 6; sequence++) {
+      var _ = window.sendChunk(createChunk(sequence, CHUNK_BYTES), false, flow);
+    }
+    advanceClock(1);
+    assertThat(link.sentChunks).hasSize(6);
+
+    advanceClock(2);
+    List<StreamChunk> backups = List.copyOf(link.sentChunks.subList(6, link.sentChunks.size()));
+    assertThat(backups).allMatch(StreamChunk::isBackup);
+    assertThat(backups).extracting(StreamChunk::sequence).containsExactly(5, 4, 3, 2);
+
+    backups.forEach(chunk -> window.acknowledgeChunk(chunk.createAck(false)));
+    assertThat(link.transmissions.subList(2, 6))
+        .allMatch(sent -> sent.getState() == Transmission.State.LOST);
+    advanceClock(5);
+    assertThat(link.sentChunks.subList(10, link.sentChunks.size()))
+        .extracting(StreamChunk::sequence)
+        .containsExactly(1, 0);
+  }
+
+  @Test
+  void resendsALostChunkWhoseBackupIsStillInTransit() {
+    link.backup = new BackupRouter.Backup("backup", 0);
+    var _ = window.sendChunk(createChunk(0, 100), true, flow);
+    link.transmissions.getFirst().markLost();
+    advanceClock(3);
+
+    assertThat(link.sentChunks)
+        .extracting(StreamChunk::relay)
+        .containsExactly(null, "backup", null);
   }
 
   /** The link serves its queue in order at one rate, with a round trip of one tick. */
