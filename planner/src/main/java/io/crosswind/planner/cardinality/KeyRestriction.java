@@ -1,6 +1,7 @@
 package io.crosswind.planner.cardinality;
 
 import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.constant.ValueScale;
 import io.crosswind.planner.transfer.KeyFilter;
 import io.crosswind.planner.transfer.KeySource;
@@ -72,9 +73,21 @@ record KeyRestriction(
                     .orElse(null),
                 filter.key(),
                 oppositeKeys.getFirst());
-    double selectivity = 1 - Math.pow(1 - fraction, rowCount);
-
+    double selectivity =
+        Math.max(1 - Math.pow(1 - fraction, rowCount), estimateKeySpan(filter, statistics));
     return new KeyRestriction(filter.target(), filter.source(), selectivity, 0, selectivity);
+  }
+
+  /** The expected distance between the extremes of n uniform values is (n - 1) / (n + 1). */
+  private static double estimateKeySpan(KeyFilter filter, VariableStatistics statistics) {
+    double rowCount = Math.max(1, Math.rint(filter.source().rowCount()));
+    return (rowCount - 1)
+        / (rowCount + 1)
+        * Scalars.listVariables(filter.key()).stream()
+            .flatMap(variable -> statistics.findOrigin(variable).stream())
+            .mapToDouble(VariableStatistics.Origin::spanFraction)
+            .max()
+            .orElse(0);
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.crosswind.planner.cardinality;
 
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.And;
@@ -87,8 +89,10 @@ final class SelectivityEstimator {
         unknownFraction =
             estimateUnknownRange(
                 findDistribution(entry.getKey()), range.unknownLower, range.unknownUpper);
-      } else if (range.unknownLower != null || range.unknownUpper != null) {
-        unknownFraction = DEFAULT_INEQUALITY;
+      } else if (range.unknownLower != null) {
+        unknownFraction = estimateOpenRange(entry.getKey(), range.unknownLower, "max");
+      } else if (range.unknownUpper != null) {
+        unknownFraction = estimateOpenRange(entry.getKey(), range.unknownUpper, "min");
       }
 
       // Rows added since the last ANALYZE lie beyond the histogram, so no range counts as empty.
@@ -98,6 +102,23 @@ final class SelectivityEstimator {
               Math.min(1e-3, estimateEquality(entry.getKey(), null)));
     }
     return selectivity;
+  }
+
+  /**
+   * In {@code x >= (SELECT max(x) FROM t) - 5}, the subquery is the other end of the range.
+   *
+   * @param extremeName the aggregate that yields the end opposite to {@code bound}
+   */
+  private double estimateOpenRange(Scalar operand, Scalar bound, String extremeName) {
+    return Scalars.listSubqueries(bound).stream()
+        .filter(subquery ->
+            Relations.skipRowwiseOperators(subquery.relation()) instanceof Aggregate aggregate
+                && aggregate.calls().size() == 1
+                && aggregate.calls().getFirst().routine().name().equals(extremeName)
+                && !Double.isNaN(ConstantEvaluator.estimateDifference(bound, subquery)))
+        .mapToDouble(extreme -> estimateUnknownRange(findDistribution(operand), bound, extreme))
+        .findFirst()
+        .orElse(DEFAULT_INEQUALITY);
   }
 
   /** The width of a range is known if its bounds differ by a constant. */

@@ -45,7 +45,8 @@ public record FragmentInput(
 
   double countRows() {
     Estimate estimate = producer.getEstimate();
-    int partCount = routing == Routing.REPLICA ? 1 : producer.countParts();
+    int partCount =
+        routing == Routing.REPLICA ? producer.getFragments().size() : producer.countParts();
     return isKeySet ? estimate.countGroups(columns, partCount) : estimate.rowCount();
   }
 

@@ -2,6 +2,7 @@ package io.crosswind.planner.dataflow;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relations;
@@ -264,11 +265,15 @@ public final class PlanEmitter {
       case REPLICA -> {
         String region = costModel.getRegion(consumers.get(consumerIndex).node());
         producers =
-            List.of(
-                producers.stream()
-                    .filter(each -> costModel.getRegion(each.site().node()).equals(region))
-                    .findFirst()
-                    .orElse(producers.getFirst()));
+            Lists.partition(
+                    producers, producers.size() / fragmentInput.producer().getFragments().size())
+                .stream()
+                .map(replicas ->
+                    replicas.stream()
+                        .filter(each -> costModel.getRegion(each.site().node()).equals(region))
+                        .findFirst()
+                        .orElse(replicas.getFirst()))
+                .toList();
       }
       case SAME_INDEX -> producers = List.of(producers.get(consumerIndex));
       case SAME_NODE -> {

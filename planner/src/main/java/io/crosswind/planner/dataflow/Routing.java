@@ -11,6 +11,9 @@ public enum Routing {
    * Stage {@code i} of {@code n} reads partition {@code i} of {@code n}; see {@link PartitionKey}.
    */
   PARTITION,
-  /** Each stage of the dataset has all its rows. A consumer reads the one in its region, if any. */
+  /**
+   * Each stage has all rows of its fragment, and all fragments have the same placements. Of each
+   * fragment, a consumer reads the stage in its region, if any.
+   */
   REPLICA
 }

@@ -149,7 +149,8 @@ final class KeyForwarder {
   }
 
   private boolean chooseReplication(Dataset dataset) {
-    if (dataset.countParts() > 1 || !replication.canReplicate(getFragment(dataset))) {
+    if (dataset.countParts() > dataset.getFragments().size()
+        || !dataset.getFragments().stream().allMatch(replication::canReplicate)) {
       return false;
     }
     List<FragmentInput> inputs = listInputs(dataset);
@@ -183,11 +184,13 @@ final class KeyForwarder {
       nodes.add(builder.costModel.getCoordinatorNode());
       listRequiredKeys(dataset).forEach(input -> requestReplicas(input.producer(), nodes));
     } else if (!nodes.isEmpty()) {
-      for (FragmentInput input : listInputs(dataset)) {
-        if (isFirstRowInlined(dataset, input)) {
-          guardedLookups.add(input.producer());
-        } else {
-          requestReplicas(input.producer(), nodes);
+      for (Fragment fragment : dataset.getFragments()) {
+        for (FragmentInput input : fragment.fragmentInputs()) {
+          if (isFirstRowInlined(fragment, input)) {
+            guardedLookups.add(input.producer());
+          } else {
+            requestReplicas(input.producer(), nodes);
+          }
         }
       }
     }
@@ -216,9 +219,9 @@ final class KeyForwarder {
   }
 
   /** A replica takes the first row itself, which saves a stage. */
-  private boolean isFirstRowInlined(Dataset consumer, FragmentInput input) {
+  private boolean isFirstRowInlined(Fragment consumer, FragmentInput input) {
     return singleRowLookups.contains(input.producer())
-        && getFragment(consumer).task() instanceof Task.Evaluation task
+        && consumer.task() instanceof Task.Evaluation task
         && task.engine() == Engine.JAVA;
   }
 
@@ -260,11 +263,16 @@ final class KeyForwarder {
       return limitLookup(
           dataset, RowGoalPlanner::takeFirstRow, placements, dataset.rowCount(), REPLICA);
     }
-    Fragment fragment = getFragment(dataset);
+    List<Fragment> fragments =
+        dataset.getFragments().stream().map(each -> replicateFragment(each, placements)).toList();
+    return dataflow.createDataset(fragments, dataset.getEstimate(), Dataset.Properties.NONE);
+  }
+
+  private Fragment replicateFragment(Fragment fragment, List<Placement> placements) {
     List<FragmentInput> inputs = new ArrayList<>();
     Set<Integer> inlinedIds = new HashSet<>();
     for (FragmentInput input : fragment.fragmentInputs()) {
-      if (isFirstRowInlined(dataset, input) && !replicas.containsKey(input.producer())) {
+      if (isFirstRowInlined(fragment, input) && !replicas.containsKey(input.producer())) {
         inlinedIds.add(input.id());
       }
       inputs.add(readNearest(input));
@@ -278,8 +286,12 @@ final class KeyForwarder {
                   : operator;
       task = new Task.Evaluation(engine, Relations.rewrite(relation, limitInput), scans);
     }
-    return createDataset(
-        task, inputs, placements, fragment.estimate(), deriveKey(dataset, REPLICA));
+    return createFragment(
+        task,
+        inputs,
+        placements,
+        fragment.estimate(),
+        Fingerprints.mix(fragment.logicalKey(), REPLICA.hashCode()));
   }
 
   /** Returns, at the coordinator, the rows of {@code lookup} after its first. */
@@ -305,12 +317,14 @@ final class KeyForwarder {
     FragmentInput rows = dataflow.createFragmentInput(getRewritten(lookup), Routing.ALL);
     List<FragmentInput> inputs = new ArrayList<>(List.of(rows));
     listRequiredKeys(lookup).forEach(keys -> inputs.add(readNearest(keys).toPrerequisite()));
-    return createDataset(
-        new Task.Evaluation(Engine.JAVA, limiter.apply(rows.toRelation()), List.of()),
-        inputs,
-        placements,
-        lookup.getEstimate().withCost(Cost.ZERO).withRowCount(rowCount),
-        deriveKey(lookup, purpose));
+    return dataflow.createDataset(
+        createFragment(
+            new Task.Evaluation(Engine.JAVA, limiter.apply(rows.toRelation()), List.of()),
+            inputs,
+            placements,
+            lookup.getEstimate().withCost(Cost.ZERO).withRowCount(rowCount),
+            deriveKey(lookup, purpose)),
+        Dataset.Properties.NONE);
   }
 
   private static List<FragmentInput> listRequiredKeys(Dataset lookup) {
@@ -322,16 +336,14 @@ final class KeyForwarder {
         .toList();
   }
 
-  private Dataset createDataset(
+  private static Fragment createFragment(
       Task task,
       List<FragmentInput> inputs,
       List<Placement> placements,
       Estimate estimate,
       long key) {
-    return dataflow.createDataset(
-        new Fragment(
-            task, inputs, placements, estimate, estimate.rowCount(), Fragment.UNLEARNED_SHAPE, key),
-        Dataset.Properties.NONE);
+    return new Fragment(
+        task, inputs, placements, estimate, estimate.rowCount(), Fragment.UNLEARNED_SHAPE, key);
   }
 
   private Dataset getRewritten(Dataset dataset) {

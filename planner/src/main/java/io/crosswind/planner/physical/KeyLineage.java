@@ -1,12 +1,15 @@
 package io.crosswind.planner.physical;
 
 import io.crosswind.planner.algebra.Assignment;
+import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.JoinKind;
 import io.crosswind.planner.algebra.Relation.Project;
+import io.crosswind.planner.algebra.Relation.SetOperation;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Comparator;
 import io.crosswind.planner.algebra.Scalar.Comparison;
 import io.crosswind.planner.algebra.Scalar.Variable;
+import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.dataflow.Dataset;
 import io.crosswind.planner.transfer.JoinGraph;
 import io.crosswind.planner.transfer.KeyFilter;
@@ -23,7 +26,9 @@ import java.util.stream.Stream;
  * them need not wait for the joins in between.
  */
 final class KeyLineage {
-  /** For a column, the columns below a join or projection that have all its values. */
+  /**
+   * For a column, the columns below a join, projection or set operation that have all its values.
+   */
   private final Map<Variable, Set<Variable>> supersets = new HashMap<>();
 
   void recordJoin(JoinKind kind, Dataset left, Dataset right, List<Scalar> conditions) {
@@ -66,6 +71,17 @@ final class KeyLineage {
     return source.getProperties().origins().stream()
         .flatMap(origin ->
             KeyFilter.deriveFilters(conditions, targetColumns, origin, false).stream().limit(1));
+  }
+
+  /** {@code input} is either input of an INTERSECT, or the left one of an EXCEPT. */
+  void recordSubset(SetOperation operation, Relation input) {
+    for (int index = 0; index < operation.columns().size(); index++) {
+      Variable column = operation.columns().get(index);
+      Variable original = input.columns().get(index);
+      if (column.type().equals(original.type()) && Types.hasIdentityEquality(column.type())) {
+        supersets.computeIfAbsent(column, _ -> new LinkedHashSet<>()).add(original);
+      }
+    }
   }
 
   void recordProjection(Project project) {

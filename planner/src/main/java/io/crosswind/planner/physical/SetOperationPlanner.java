@@ -78,6 +78,7 @@ final class SetOperationPlanner {
     secondFilters.addAll(KeyFilter.deriveFilters(equalities, secondInput.columns(), first, true));
     Dataset second =
         builder.planRenamed(secondInput, Demand.of(secondFilters), secondInput.columns());
+    builder.lineage.recordSubset(operation, firstInput);
     return placeOperation(
         operation, firstIndex == 0 ? List.of(first, second) : List.of(second, first), demand);
   }

@@ -1,5 +1,6 @@
 package io.crosswind.planner.physical;
 
+import static java.util.Comparator.comparingDouble;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.DoubleMath;
@@ -34,6 +35,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -51,7 +54,10 @@ final class SourcePlanner {
    */
   private static final double SECONDS_PER_HALVING = 0.06;
 
-  /** For a small table, that wait is at most this many times the work of reading it whole. */
+  /**
+   * For a small table, that wait is at most this many times the work of reading it whole. The wait
+   * for fewer keys than the earliest ones is at most this many times the work that they save.
+   */
   private static final double MAX_WAIT_RATIO = 3;
 
   /** A statement with this fraction of the work behind its keys adds nothing to that exposure. */
@@ -85,18 +91,28 @@ final class SourcePlanner {
     List<List<KeyFilter>> reductions = listReductions(filters, location.sources());
     Timeline timeline = dataflow.getTimeline();
     // The rows are of no use before the keys' own rows arrive, whether or not they wait for them.
-    double horizonSeconds =
-        reductions.stream()
-            .mapToDouble(
-                each -> timeline.predictDeliverySeconds((Dataset) each.getFirst().source()))
-            .min()
-            .orElse(0);
+    ToDoubleFunction<List<KeyFilter>> arrivalSeconds =
+        each -> timeline.predictDeliverySeconds((Dataset) each.getFirst().source());
+    List<KeyFilter> earliest =
+        reductions.stream().min(comparingDouble(arrivalSeconds)).orElse(null);
+    double horizonSeconds = earliest == null ? 0 : arrivalSeconds.applyAsDouble(earliest);
     double negligibleSeconds = computeNegligibleWork(reductions);
 
     double secondsPerHalving =
         Math.min(
             SECONDS_PER_HALVING,
             MAX_WAIT_RATIO * builder.estimator.estimateRows(relation).estimateFetchSeconds());
+    DoubleUnaryOperator exposure =
+        workSeconds -> secondsPerHalving * DoubleMath.log2(1 + workSeconds / negligibleSeconds);
+    Map<List<KeyFilter>, Dataset> statements = new HashMap<>();
+    Function<List<KeyFilter>, Dataset> statementCache =
+        each -> statements.computeIfAbsent(each, _ -> createStatement(relation, location, each));
+    double earliestWorkSeconds =
+        earliest == null || reductions.size() == 1
+            ? 0
+            : timeline
+                .predictDelivery(statementCache.apply(earliest), 1, firstSequenceNumber)
+                .workSeconds();
     ToDoubleFunction<Dataset> scorer =
         dataset -> {
           Timeline.Delivery delivery = timeline.predictDelivery(dataset, 1, firstSequenceNumber);
@@ -105,7 +121,10 @@ final class SourcePlanner {
                   dataset, query.request.catalog(), builder.costModel);
           return Math.max(0, delivery.seconds() - savedSeconds - horizonSeconds)
               + Timeline.WORK_WEIGHT * delivery.workSeconds()
-              + secondsPerHalving * DoubleMath.log2(1 + delivery.workSeconds() / negligibleSeconds);
+              + Math.max(
+                  exposure.applyAsDouble(delivery.workSeconds()),
+                  exposure.applyAsDouble(earliestWorkSeconds)
+                      - MAX_WAIT_RATIO * Math.abs(earliestWorkSeconds - delivery.workSeconds()));
         };
 
     List<KeyFilter> applied = new ArrayList<>();
@@ -118,8 +137,7 @@ final class SourcePlanner {
       Map<Dataset, List<KeyFilter>> reductionsByOption = new HashMap<>();
       for (List<KeyFilter> reduction : reductions) {
         options.add(() -> {
-          Dataset dataset =
-              createStatement(relation, location, concatenateFilters(applied, reduction));
+          Dataset dataset = statementCache.apply(concatenateFilters(applied, reduction));
           reductionsByOption.put(dataset, reduction);
           return dataset;
         });

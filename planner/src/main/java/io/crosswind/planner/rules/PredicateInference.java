@@ -203,7 +203,9 @@ final class PredicateInference {
       return List.of();
     }
     List<Scalar> operands = Scalars.listOperands(condition);
-    if (!(operands.getFirst() instanceof Coalesce(var alternatives, var _))
+    // A varchar is compared as text.
+    Scalar merged = removeWidening(operands.getFirst());
+    if (!(merged instanceof Coalesce(var alternatives, var _))
         || alternatives.size() != 2
         || !Scalars.listVariables(operands.getLast()).isEmpty()
         || !Conditions.isCopyable(condition)) {
@@ -217,9 +219,16 @@ final class PredicateInference {
                     each instanceof Comparison(var comparator, var left, var right)
                         && comparator == Comparator.EQUAL
                         && List.of(removeWidening(left), removeWidening(right)).containsAll(keys));
+    // A cast of the merged column takes an operand of exactly that type.
+    List<Scalar> replacements =
+        merged.equals(operands.getFirst())
+            ? keys
+            : alternatives.stream()
+                .map(each -> Scalars.mapOperands(operands.getFirst(), _ -> each))
+                .toList();
     return areEquated
             && keys.stream().allMatch(key -> Scalars.isStrictIn(key, Scalars.listVariables(key)))
-        ? keys.stream()
+        ? replacements.stream()
             .map(key ->
                 Scalars.mapOperands(
                     condition, each -> each.equals(operands.getFirst()) ? key : each))

@@ -64,6 +64,40 @@ class PlanChoiceTest {
   }
 
   @Test
+  void takesKeysFromTheLeftInputOfAnExceptWithoutWaitingForTheRightOne() {
+    Plan plan =
+        createPlan(
+            "SELECT b.amount FROM (SELECT team FROM users WHERE id IN (7, 8) EXCEPT SELECT user_id FROM sales) k JOIN bills b ON b.user_id = k.team");
+
+    assertThat(listKeyProducers(plan, "replica"))
+        .extracting(each -> each.site().getName())
+        .containsExactly("crm");
+  }
+
+  @Test
+  void joinsEachBranchOfAUnionInTheRegionThatNeedsItsKeys() {
+    String branch =
+        "SELECT b.user_id + s.item AS id FROM bills b JOIN sales s ON s.user_id = b.user_id AND s.shop <> 'far2' WHERE b.user_id = %d";
+    Plan plan =
+        createPlan(
+            "SELECT l.quantity FROM (%s UNION ALL %s) k JOIN lines l ON l.sale_id = k.id WHERE l.shop = 'far2'"
+                .formatted(branch.formatted(1), branch.formatted(2)));
+
+    assertThat(listKeyProducers(plan, "far2"))
+        .hasSize(2)
+        .allMatch(each -> each.site().node().equals("far"));
+  }
+
+  @Test
+  void looksUpEachRangeOfSeveralRowsInsteadOfAllBetweenTheirExtremes() {
+    Plan plan =
+        createPlan(
+            "SELECT s.price FROM users u JOIN sales s ON s.id BETWEEN u.team AND u.team + 5 WHERE u.id IN (7, 8)");
+
+    assertThat(plan.stages()).noneMatch(stage -> evaluates(stage, Relation.Aggregate.class));
+  }
+
+  @Test
   void predictsAKeyRangeFromComputedBoundsToo() {
     String sql =
         "SELECT a.page, b.page FROM visits a JOIN visits b USING (entry_id) WHERE a.day_id >= length(md5('x')) AND a.day_id < 40";

@@ -102,6 +102,8 @@ final class PlanFixtures {
                 List.of("billing"),
                 1_000_000,
                 "serial_id integer 1000000, total integer 9000"),
+            createTable("accounts", List.of("crm"), 100_000, "code_id varchar 100000"),
+            createTable("cards", List.of("billing"), 100_000, "code_id varchar 100000"),
             createTable("tariffs", List.of("crm"), 1_000_000, "code_id numeric(10,2) 1000000"),
             createTable(
                 "bills",
@@ -132,7 +134,11 @@ final class PlanFixtures {
     Map<String, ColumnStatistics> statistics = new HashMap<>();
     for (String definition : Splitter.on(", ").split(definitions)) {
       List<String> parts = Splitter.on(' ').splitToList(definition);
-      columns.add(new Column(parts.get(0), ValueType.of(parts.get(1)), false));
+      columns.add(
+          new Column(
+              parts.get(0),
+              ValueType.of(parts.get(1).replace("varchar", "character varying")),
+              false));
       statistics.put(
           parts.get(0),
           new ColumnStatistics(

@@ -144,3 +144,4 @@ SELECT id, ARRAY(SELECT r + 1 FROM b JOIN far USING (id) WHERE b.k = a.k ORDER B
 SELECT id, (k, t) > (1, 'x'), (v, k) <= ('v1', 1), NOT (k, id) < (n, 3) FROM a;
 SELECT count(*) FROM a, (SELECT pg_sleep(0), pg_sleep(NULL)) s, pg_sleep(0);
 SELECT v, v = ANY (ARRAY(SELECT w FROM (VALUES ('a'::varchar(3)), (NULL)) s(w))), v <> ALL (ARRAY(SELECT w FROM (VALUES ('a '::varchar)) s(w))) FROM (VALUES ('a'::varchar), ('b'), (NULL)) t(v);
+SELECT v, x.id, y.n FROM a x FULL JOIN (SELECT v, n FROM a WHERE id > 6 UNION ALL SELECT 'v7'::varchar(5), 3) y USING (v) WHERE v IN ('v1', 'v7');
