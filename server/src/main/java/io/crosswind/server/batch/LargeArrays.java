@@ -1,5 +1,10 @@
 package io.crosswind.server.batch;
 
+import javax.management.JMException;
+import javax.management.ObjectName;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -34,6 +39,24 @@ public final class LargeArrays {
   private static final long RETRY_MILLIS = 1000;
   private static final ReentrantLock LOCK = new ReentrantLock(true);
 
+  /**
+   * G1 allocates no checked array here. What busy operators allocate during one collection can fill
+   * half of a small heap, and is nearly all garbage.
+   */
+  private static final List<MemoryPoolMXBean> EDEN_POOLS =
+      ManagementFactory.getMemoryPoolMXBeans().stream()
+          .filter(pool -> pool.getName().equals("G1 Eden Space"))
+          .toList();
+
+  /** Compacting a heap up to this size stops the node for about 0.2 s. */
+  private static final long MAX_COMPACTED_HEAP_BYTE_COUNT = 512 << 20;
+
+  /** After a refusal, so that a heap that is really full does not keep the node stopped. */
+  private static final long COMPACTION_BACKOFF_NANOS = 2_000_000_000;
+
+  /** Guarded by {@link #LOCK}. */
+  private static long nextCompactionNanos = System.nanoTime();
+
   private LargeArrays() {}
 
   /** Returns a new array for one row or message, or throws SQLSTATE 53200. */
@@ -58,9 +81,9 @@ public final class LargeArrays {
     LOCK.lock();
     try {
       if (!hasHeapSpace(byteCount, maxHeapFraction)) {
-        // The launcher makes this a concurrent cycle, which frees unreachable large arrays.
-        System.gc();
+        collectGarbage();
         if (!hasHeapSpace(byteCount, maxHeapFraction)) {
+          nextCompactionNanos = System.nanoTime() + COMPACTION_BACKOFF_NANOS;
           throw new QueryException(
               QueryError.ofRefusal(
                   SqlState.OUT_OF_MEMORY,
@@ -89,9 +112,33 @@ public final class LargeArrays {
     return copy;
   }
 
+  /**
+   * The launcher makes {@link System#gc} a concurrent cycle, which frees large arrays but not the
+   * old generation's other garbage. That can be a third of a small heap, and only the command for a
+   * class histogram still compacts it.
+   */
+  private static void collectGarbage() {
+    if (Runtime.getRuntime().maxMemory() > MAX_COMPACTED_HEAP_BYTE_COUNT
+        || System.nanoTime() - nextCompactionNanos < 0) {
+      System.gc();
+      return;
+    }
+    try {
+      ManagementFactory.getPlatformMBeanServer()
+          .invoke(
+              new ObjectName("com.sun.management:type=DiagnosticCommand"),
+              "gcClassHistogram",
+              new Object[] {new String[0]},
+              new String[] {String[].class.getName()});
+    } catch (JMException failure) {
+      throw new IllegalStateException("cannot compact the heap", failure);
+    }
+  }
+
   private static boolean hasHeapSpace(long byteCount, double maxHeapFraction) {
     Runtime runtime = Runtime.getRuntime();
-    return (double) (runtime.totalMemory() - runtime.freeMemory())
+    long edenByteCount = EDEN_POOLS.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
+    return (double) (runtime.totalMemory() - runtime.freeMemory() - edenByteCount)
             + (double) byteCount * (1 + HEADROOM_FRACTION)
         <= maxHeapFraction * (double) runtime.maxMemory();
   }

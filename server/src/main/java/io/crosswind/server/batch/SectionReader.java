@@ -1,5 +1,8 @@
 package io.crosswind.server.batch;
 
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.Objects;
+import java.util.Queue;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.google.common.base.Preconditions;
 import java.nio.ByteBuffer;
@@ -10,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link SectionWriter} wrote. */
 final class SectionReader implements AutoCloseable {
+  private static final Queue<ZstdDecompressCtx> IDLE_DECOMPRESSORS =
+      new ArrayBlockingQueue<>(2 * Runtime.getRuntime().availableProcessors());
+
   private final byte[] bytes;
   private @Nullable ZstdDecompressCtx decompressor;
   private int position;
@@ -40,7 +46,7 @@ final class SectionReader implements AutoCloseable {
       System.arraycopy(bytes, position, section, 0, count);
     } else {
       if (decompressor == null) {
-        decompressor = new ZstdDecompressCtx().setMagicless(true);
+        decompressor = Objects.requireNonNullElseGet(IDLE_DECOMPRESSORS.poll(), () -> new ZstdDecompressCtx().setMagicless(true));
       }
       int actualCount =
           decompressor.decompressByteArray(section, 0, count, bytes, position, storedCount);
@@ -90,7 +96,7 @@ final class SectionReader implements AutoCloseable {
 
   @Override
   public void close() {
-    if (decompressor != null) {
+    if (decompressor != null && !IDLE_DECOMPRESSORS.offer(decompressor)) {
       decompressor.close();
     }
   }

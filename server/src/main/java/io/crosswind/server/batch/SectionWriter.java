@@ -1,5 +1,8 @@
 package io.crosswind.server.batch;
 
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.Objects;
+import java.util.Queue;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.nio.ByteBuffer;
@@ -12,6 +15,10 @@ final class SectionWriter implements AutoCloseable {
   private static final int MIN_COMPRESSED_LENGTH = 48;
 
   private static final int MAX_SAMPLE_COUNT = 256;
+
+  /** Creating a context takes longer than compressing a partition's small batch. */
+  private static final Queue<ZstdCompressCtx> IDLE_COMPRESSORS =
+      new ArrayBlockingQueue<>(2 * Runtime.getRuntime().availableProcessors());
 
   private final int level;
   private @Nullable ZstdCompressCtx compressor;
@@ -36,7 +43,7 @@ final class SectionWriter implements AutoCloseable {
   void writeSection(byte[] source, int offset, int count) {
     if (level != 0 && count >= MIN_COMPRESSED_LENGTH) {
       if (compressor == null) {
-        compressor = new ZstdCompressCtx().setLevel(level).setContentSize(false).setMagicless(true);
+        compressor = Objects.requireNonNullElseGet(IDLE_COMPRESSORS.poll(), ZstdCompressCtx::new).setLevel(level).setContentSize(false).setMagicless(true);
       }
       byte[] compressed =
           LargeArrays.allocateBatchBuffer(Math.toIntExact(Zstd.compressBound(count)));
@@ -105,7 +112,7 @@ final class SectionWriter implements AutoCloseable {
 
   @Override
   public void close() {
-    if (compressor != null) {
+    if (compressor != null && !IDLE_COMPRESSORS.offer(compressor)) {
       compressor.close();
     }
   }

@@ -1,5 +1,6 @@
 package io.crosswind.server.batch;
 
+import java.lang.ref.WeakReference;
 import com.google.common.base.Preconditions;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -108,7 +109,7 @@ public final class Spool implements AutoCloseable {
     } else {
       spillBatch(
           new EncodedBatch(batch.rowCount(), batch.getByteCount(), spillFile.encodeBatch(batch)),
-          batch.getExpandedByteCount());
+          batch.getExpandedByteCount(), new WeakReference<>(batch));
     }
   }
 
@@ -121,7 +122,7 @@ public final class Spool implements AutoCloseable {
           batch.textByteCount(),
           () -> releaseMemory(heapByteCount));
     } else {
-      spillBatch(batch, batch.textByteCount());
+      spillBatch(batch, batch.textByteCount(), new WeakReference<>(null));
     }
   }
 
@@ -369,13 +370,14 @@ public final class Spool implements AutoCloseable {
     memoryBudget.release(heapByteCount);
   }
 
-  private void spillBatch(EncodedBatch batch, long batchExpandedByteCount) {
+  /** A reader that follows the writer closely finds the {@code original} before the collector. */
+  private void spillBatch(EncodedBatch batch, long batchExpandedByteCount, WeakReference<Batch> original) {
     spilledByteCount.addAndGet(batch.bytes().length);
     scope.recordSpill(batch.bytes().length, spillFile.getFreeByteCount());
     SpillFile.Extent extent = spillFile.writeBytes(batch.bytes());
+    Supplier<Batch> reader = () -> Objects.requireNonNullElseGet(original.get(), () -> spillFile.readBatch(extent));
     appendEntry(
-        new Morsel(
-            batch.rowCount(), batch.textByteCount(), () -> spillFile.readBatch(extent), true),
+        new Morsel(batch.rowCount(), batch.textByteCount(), reader, true),
         batchExpandedByteCount,
         () -> spillFile.releaseExtent(extent));
   }

@@ -17,6 +17,10 @@ final class ScratchLimit implements AutoCloseable {
 
   private static final long REFRESH_SECONDS = 1;
 
+  /** Each spilled batch reads the limit several times. */
+  private static final long MIN_INTERVAL_NANOS = 2_000_000;
+
+  private volatile long measuredNanos = System.nanoTime() - MIN_INTERVAL_NANOS;
   private final Node.FreeSpaceReader freeSpace;
   private final AtomicLong byteCount = new AtomicLong();
   private final ScheduledExecutorService timer =
@@ -31,8 +35,13 @@ final class ScratchLimit implements AutoCloseable {
             this::measureByteCount, REFRESH_SECONDS, REFRESH_SECONDS, TimeUnit.SECONDS);
   }
 
-  /** Asks the file system, and keeps the last limit if that fails. */
+  /** Asks the file system unless it just has, and keeps the last limit if that fails. */
   long measureByteCount() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - measuredNanos < MIN_INTERVAL_NANOS) {
+      return byteCount.get();
+    }
+    measuredNanos = nowNanos;
     try {
       return byteCount.accumulateAndGet(
           (long) (DISK_FRACTION * (double) freeSpace.readFreeByteCount()), Math::max);

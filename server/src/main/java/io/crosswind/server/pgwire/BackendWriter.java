@@ -22,56 +22,33 @@ import org.jspecify.annotations.Nullable;
 final class BackendWriter {
   private static final int FLUSH_BYTE_COUNT = 64 * 1024;
 
-  /** Wider rows are written one at a time, so that the pipeline holds little memory. */
-  private static final int MAX_PIPELINED_BATCH_BYTE_COUNT = 4 << 20;
+  
 
   private final MessageWriter output;
-  private final RowPipeline pipeline;
+  
   private final Map<String, String> reportedParameters = new HashMap<>();
   private SessionParameters lastParameters = new SessionParameters(Map.of(), Map.of());
 
   BackendWriter(OutputStream stream) {
     output = new MessageWriter(stream);
-    pipeline = new RowPipeline(stream);
+    
   }
 
   /** Starts a message whose fields the caller writes, before {@link #finishMessage}. */
   MessageWriter startMessage(char type) {
-    pipeline.awaitParts();
     return output.startMessage(type);
   }
 
   /**
-   * Sends a message for each row of {@code batch} from {@code startRow} up to {@code endRow},
-   * perhaps after returning. {@code formatter} starts the message of a row and writes its fields,
-   * on any thread.
+   * Sends a message for each row from {@code startRow} up to {@code endRow}. {@code formatter}
+   * starts the message of a row and writes its fields.
    */
-  void sendRows(Batch batch, int startRow, int endRow, ObjIntConsumer<MessageWriter> formatter) {
-    long byteCount = batch.getByteCount();
-    long rowByteCount = 1 + byteCount / Math.max(1, batch.rowCount());
-    if (rowByteCount * (endRow - startRow) < FLUSH_BYTE_COUNT
-        || byteCount > MAX_PIPELINED_BATCH_BYTE_COUNT) {
-      pipeline.awaitParts();
-      for (int row = startRow; row < endRow; row++) {
-        formatter.accept(output, row);
-        finishMessage();
-      }
-      flush();
-      return;
+  void sendRows(int startRow, int endRow, ObjIntConsumer<MessageWriter> formatter) {
+    for (int row = startRow; row < endRow; row++) {
+      formatter.accept(output, row);
+      finishMessage();
     }
     flush();
-    long partCount = Math.ceilDiv(rowByteCount * (endRow - startRow), RowPipeline.PART_BYTE_COUNT);
-    int partRowCount = (int) Math.ceilDiv(endRow - startRow, partCount);
-    for (int row = startRow; row < endRow; row += partRowCount) {
-      int firstRow = row;
-      int partEndRow = Math.min(endRow, row + partRowCount);
-      pipeline.addPart(buffer -> {
-        for (int partRow = firstRow; partRow < partEndRow; partRow++) {
-          formatter.accept(buffer, partRow);
-          buffer.finishMessage();
-        }
-      });
-    }
   }
 
   void finishMessage() {

@@ -77,7 +77,6 @@ final class CopyTextWriter implements RowSink {
   public void writeRows(Batch batch, int startRow, int endRow) {
     TextColumn[] values = batch.columns().toArray(TextColumn[]::new);
     writer.sendRows(
-        batch,
         startRow,
         endRow,
         (message, row) -> {

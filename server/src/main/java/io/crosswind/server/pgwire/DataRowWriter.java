@@ -57,7 +57,6 @@ final class DataRowWriter implements RowSink {
     int signatureRow = needsCopySignature ? startRow : -1;
     needsCopySignature &= startRow == endRow;
     writer.sendRows(
-        batch,
         startRow,
         endRow,
         (message, row) -> {

@@ -2,6 +2,7 @@ package io.crosswind.server.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Comparator;
@@ -82,6 +83,38 @@ class DisjunctiveJoinTest {
               });
     }
     assertThat(rowCount).hasValue(expectedRowCount);
+  }
+
+  /** The rows alone need 10 MB, and each of the three indexes 5 MB more. */
+  @Test
+  void reservesMemoryForTheIndexOfEachAlternative(@TempDir Path directory) {
+    var condition =
+        new Scalar.Or(
+            IntStream.range(0, 3).mapToObj(column -> compareColumns(Comparator.EQUAL, column)).toList());
+    var spools = new SpoolFactory(directory, 256 << 20, 1L << 30);
+    var reservedByteCount = new AtomicLong();
+    try (var engine = new Engine(spools, 2);
+        Spool left = createSpool(spools, 100_000);
+        Spool right = createSpool(spools, 100_000)) {
+      engine.runStage(
+          new Engine.Request(
+              new Operation.Evaluate(
+                  new Relation.Join(Relation.JoinKind.SEMI, createInput(0), createInput(1), condition)),
+              List.of(),
+              List.of(List.of(left), List.of(right)),
+              SessionSettings.createDefault("UTC"),
+              15,
+              null,
+              "user",
+              0,
+              StageFlow.createUnbounded()),
+          _ ->
+              reservedByteCount.accumulateAndGet(
+                  spools.getOperatorBudget("user").getUsedByteCount(), Math::max),
+          _ -> {},
+          new CancellationToken());
+    }
+    assertThat(reservedByteCount).hasValueBetween(20_000_000, 30_000_000);
   }
 
   private static Relation createInput(int index) {

@@ -154,7 +154,7 @@ public final class HashJoin implements RowSource {
     RowSource probeInput = isTableLeft ? right : left;
     right.setRetained(swapSignal != null);
     try (var collector =
-            new RowCollector(context, definition.getKeys(isTableLeft), depth, Integer.MAX_VALUE);
+            new RowCollector(context, definition.getKeys(isTableLeft), depth, Integer.MAX_VALUE, batch -> definition.estimateTableBytes(batch, isTableLeft));
         var probeRows =
             new ConcurrentPartitioner(
                 context, probeInput, definition.getKeys(!isTableLeft), depth)) {
@@ -234,7 +234,7 @@ public final class HashJoin implements RowSource {
     for (int index = 0; index < tablePartitions.size(); index++) {
       Spool tableSpool = tablePartitions.get(index);
       Spool probeSpool = probeRows.listSpools().get(index);
-      if (tableSpool.getRowCount() > 0
+      if (tableSpool.getRowCount() > 0 && definition.alternatives().isEmpty()
           && tableSpool.getRowCount() <= MAX_SMALL_PARTITION_ROW_COUNT
           && probeSpool.getRowCount() <= maxSmallProbeRowCount) {
         smallPartitions.put(tableSpool, probeSpool);
@@ -315,7 +315,7 @@ public final class HashJoin implements RowSource {
               do {
                 block.add(morsels.remove().reader().get());
               } while (!morsels.isEmpty()
-                  && memory.tryGrow(RowCollector.estimateWorkingSet(block.getLast())));
+                  && memory.tryGrow(definition.estimateTableBytes(block.getLast(), isTableLeft)));
             });
         joinInMemory(
             block, isTableLeft, isTableLeft ? right : left, Set.copyOf(selectedOutputs), sink);

@@ -1,5 +1,6 @@
 package io.crosswind.server.engine.operator;
 
+import io.crosswind.server.engine.runtime.RowCollector;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.Batch;
@@ -72,6 +73,17 @@ public record JoinDefinition(
         Set.of(),
         types,
         leftColumnCount);
+  }
+
+  /** Returns the memory of a table of {@code batch}, with the index of each alternative. */
+  long estimateTableBytes(Batch batch, boolean isLeft) {
+    return RowCollector.estimateWorkingSet(batch)
+        + alternatives.stream()
+            .map(each -> isLeft ? each.leftKeys() : each.rightKeys())
+            .distinct()
+            .mapToLong(keys ->
+                RowCollector.estimateIndexBytes(batch.selectColumns(keys.stream().map(KeyColumn::index).toList())))
+            .sum();
   }
 
   List<KeyColumn> getKeys(boolean isLeft) {

@@ -1,5 +1,6 @@
 package io.crosswind.server.engine.runtime;
 
+import java.util.function.ToLongFunction;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.DictionaryVector;
 import io.crosswind.server.batch.Spool;
@@ -23,6 +24,7 @@ public final class RowCollector implements AutoCloseable {
   private final List<KeyColumn> keys;
   private final int depth;
   private final long maxRowCount;
+ private final ToLongFunction<Batch> workingSet;
   private final MemoryReservation memory;
   private List<Batch> batches = new ArrayList<>();
   private long rowCount;
@@ -30,6 +32,13 @@ public final class RowCollector implements AutoCloseable {
 
   /** More than {@code maxRowCount} rows are partitioned even if they fit. */
   public RowCollector(StageContext context, List<KeyColumn> keys, int depth, long maxRowCount) {
+    this(context, keys, depth, maxRowCount, RowCollector::estimateWorkingSet);
+  }
+
+  /** {@code workingSet} returns the memory that the operator needs for a batch. */
+  public RowCollector(StageContext context, List<KeyColumn> keys, int depth, long maxRowCount, ToLongFunction<Batch> workingSet) {
+    this.workingSet = workingSet;
+
     this.context = context;
     this.keys = keys;
     this.depth = depth;
@@ -46,6 +55,12 @@ public final class RowCollector implements AutoCloseable {
     return estimateWorkingSet(batch.rowCount(), batch.getExpandedByteCount());
   }
 
+  /** Returns the memory of one more hash table over rows with these {@code keys}. */
+  public static long estimateIndexBytes(Batch keys) {
+    // The encoded keys of each batch, and their concatenation.
+    return 2 * keys.getExpandedByteCount() + (long) INDEX_BYTES_PER_ROW * keys.rowCount();
+  }
+
   public void addBatch(Batch input) {
     Batch batch =
         input.rowCount() < context.scaleThreshold(MIN_COMPRESSED_ROW_COUNT)
@@ -59,7 +74,7 @@ public final class RowCollector implements AutoCloseable {
       rowCount += batch.rowCount();
       batches.add(batch);
       if (partitions == null) {
-        if (rowCount <= maxRowCount && memory.tryGrow(estimateWorkingSet(batch))) {
+        if (rowCount <= maxRowCount && memory.tryGrow(workingSet.applyAsLong(batch))) {
           return;
         }
         partitions = PartitionedRows.createForOperator(context, keys, depth);

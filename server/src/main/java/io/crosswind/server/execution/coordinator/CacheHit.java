@@ -1,5 +1,6 @@
 package io.crosswind.server.execution.coordinator;
 
+import io.crosswind.server.execution.worker.DeliveryBudget;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.batch.BatchSource;
@@ -17,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A query that the {@link ResultCache} answers. It has the entry's snapshots, and no stage. */
-record CacheHit(QueryRequest request, ResultCache.Entry entry, Reservation reservation)
+record CacheHit(QueryRequest request, ResultCache.Entry entry, Reservation reservation, DeliveryBudget.Account deliveryAccount)
     implements QueryWork {
   @Override
   public QueryRequest getRequest() {
@@ -35,7 +36,7 @@ record CacheHit(QueryRequest request, ResultCache.Entry entry, Reservation reser
   @Override
   public BatchSource openResult(boolean isPrinted, CancellationToken cancellation) {
     Deque<Spool.Morsel> morsels = new ArrayDeque<>(entry.listMorsels());
-    return new ResultDecoder(morsels::poll, isPrinted, cancellation);
+    return new ResultDecoder(morsels::poll, isPrinted, deliveryAccount, cancellation);
   }
 
   @Override
@@ -74,5 +75,6 @@ record CacheHit(QueryRequest request, ResultCache.Entry entry, Reservation reser
   @Override
   public void close(Ending ending) {
     reservation.close();
+ deliveryAccount.close();
   }
 }

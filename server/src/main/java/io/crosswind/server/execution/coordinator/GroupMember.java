@@ -2,6 +2,7 @@ package io.crosswind.server.execution.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosswind.server.execution.worker.DeliveryBudget;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -29,8 +30,8 @@ final class GroupMember implements QueryWork {
   /** Counts this query at admission. Null for the first member, which the group's one counts. */
   private volatile @Nullable Reservation reservation;
 
-  private final CompletableFuture<Boolean> readingEnd = new CompletableFuture<>();
-  private volatile boolean hasAcquiredPermit;
+  
+  private final DeliveryBudget.Account deliveryAccount;
   private volatile @Nullable CompletableFuture<?> lastReports;
   private volatile boolean hasConfirmedProofs;
   private boolean isClosed;
@@ -44,6 +45,7 @@ final class GroupMember implements QueryWork {
     this.request = request;
     this.reservation = reservation;
     this.services = services;
+ deliveryAccount = services.worker().getDeliveryBudget().openAccount(request.user());
   }
 
   QueryGroup getGroup() {
@@ -137,12 +139,7 @@ final class GroupMember implements QueryWork {
             group.cacheResult(morsels);
           }
         },
-        () -> {
-          if (run.memberCount() > 1 && !hasAcquiredPermit) {
-            SharedReaderLimit.acquirePermit(request.user(), readingEnd, cancellation);
-            hasAcquiredPermit = true;
-          }
-        });
+        deliveryAccount);
   }
 
   @Override
@@ -187,7 +184,7 @@ final class GroupMember implements QueryWork {
   public synchronized CompletableFuture<?> stopReading(@Nullable QueryError error) {
     CompletableFuture<?> reports = lastReports;
     if (reports == null) {
-      readingEnd.complete(true);
+      deliveryAccount.close();
       reports = group.removeReader(error);
       lastReports = reports;
     }

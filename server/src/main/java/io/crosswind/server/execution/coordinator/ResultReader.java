@@ -1,5 +1,6 @@
 package io.crosswind.server.execution.coordinator;
 
+import io.crosswind.server.execution.worker.DeliveryBudget;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
@@ -34,7 +35,7 @@ final class ResultReader implements BatchSource {
   private final CancellationToken readerCancellation;
   private final CancellationToken queryCancellation;
   private final Consumer<List<Spool.Morsel>> wholeResultListener;
-  private final Runnable largeResultListener;
+  private final DeliveryBudget.Account account;
   private final boolean isPrinted;
   private final boolean isOnlyReader;
   private @Nullable BatchSource source;
@@ -44,14 +45,14 @@ final class ResultReader implements BatchSource {
 
   /** If {@code isPrinted}, the rows are converted to text; see {@link ResultDecoder}. */
   ResultReader(Execution execution, Worker worker, boolean isPrinted) {
-    this(execution, worker, isPrinted, true, new CancellationToken(), _ -> {}, () -> {});
+    this(execution, worker, isPrinted, true, new CancellationToken(), _ -> {}, worker.getDeliveryBudget().openAccount(""));
+ var _ = readerCancellation.onCancel(account::close);
   }
 
   /**
    * If {@code isOnlyReader}, rows may be released once it has read them. {@code queryCancellation}
    * stops this reader, and no other of the execution. {@code wholeResultListener} gets a result
-   * that is small enough to be withheld whole. {@code largeResultListener} runs, and may block,
-   * before any but a very small result is decoded.
+   * that is small enough to be withheld whole. The caller closes {@code account}.
    */
   ResultReader(
       Execution execution,
@@ -60,8 +61,8 @@ final class ResultReader implements BatchSource {
       boolean isOnlyReader,
       CancellationToken queryCancellation,
       Consumer<List<Spool.Morsel>> wholeResultListener,
-      Runnable largeResultListener) {
-    this.largeResultListener = largeResultListener;
+      DeliveryBudget.Account account) {
+ this.account = account;
     this.wholeResultListener = wholeResultListener;
     this.queryCancellation = queryCancellation;
     this.isPrinted = isPrinted;
@@ -87,18 +88,14 @@ final class ResultReader implements BatchSource {
 
   private @Nullable BatchSource tryOpenResult(ResultView view) {
     Prefix prefix = readPrefix(view.streamIds(), addQueryCancellation(view.cancellation()));
-    if (!prefix.isWhole()
-        || prefix.morsels().stream().mapToLong(Spool.Morsel::byteCount).sum()
-            >= SharedReaderLimit.MIN_RESULT_BYTE_COUNT) {
-      largeResultListener.run();
-    }
+    
     List<Integer> indexes = IntStream.range(0, view.streamIds().size()).boxed().toList();
     if (prefix.isWhole()) {
       if (!execution.pinStreams(view, indexes, readerCancellation)) {
         return null;
       }
       wholeResultListener.accept(List.copyOf(prefix.morsels()));
-      return new ResultDecoder(prefix.morsels()::poll, isPrinted, new CancellationToken());
+      return new ResultDecoder(prefix.morsels()::poll, isPrinted, account, queryCancellation);
     }
     execution.awaitRecovery(readerCancellation);
     if (!execution.pinStreams(view, List.of(), readerCancellation)) {
@@ -106,8 +103,7 @@ final class ResultReader implements BatchSource {
     }
     return new ResultDecoder(
         new SpoolUnion(indexes.stream().map(this::pinStream).toList(), readerCancellation),
-        isPrinted,
-        readerCancellation);
+        isPrinted, account, readerCancellation);
   }
 
   /** With the shape fixed, {@code index} is the same part of the result under every plan. */

@@ -1,5 +1,6 @@
 package io.crosswind.server.execution.worker;
 
+import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.Spool;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A SQL client may stop reading for any time, and only spools are within a memory budget. So
  * decoded batches are weakly referenced and decoded again if necessary, and such a client gets them
- * in small slices.
+ * in small slices. A larger slice, such as one wide row, counts in the {@link DeliveryBudget} until
+ * the next one is read.
  */
 public final class ResultDecoder implements BatchSource {
   private static final int MAX_PENDING_BATCH_COUNT = 4;
@@ -25,11 +27,18 @@ public final class ResultDecoder implements BatchSource {
 
   private static final long MAX_SLICE_BYTE_COUNT = 32 << 10;
 
+  private static final long MAX_UNCOUNTED_BYTE_COUNT = 2 * MAX_SLICE_BYTE_COUNT;
+
+  /** A slice, the one before it, and the message or file block into which it is copied. */
+  private static final int DELIVERY_COPY_COUNT = 3;
+
+  private final DeliveryBudget.Account account;
   private final MorselSource morsels;
   private final boolean isPrinted;
   private final CancellationToken cancellation;
   private final Deque<PendingBatch> pendingBatches = new ArrayDeque<>();
   private int nextRow;
+ private boolean holdsMemory;
 
   private final class PendingBatch {
     private final Spool.Morsel morsel;
@@ -60,7 +69,8 @@ public final class ResultDecoder implements BatchSource {
   }
 
   /** If {@code isPrinted}, the batches are slices of text. */
-  public ResultDecoder(MorselSource morsels, boolean isPrinted, CancellationToken cancellation) {
+  public ResultDecoder(MorselSource morsels, boolean isPrinted, DeliveryBudget.Account account, CancellationToken cancellation) {
+ this.account = account;
     this.morsels = morsels;
     this.isPrinted = isPrinted;
     this.cancellation = cancellation;
@@ -69,6 +79,10 @@ public final class ResultDecoder implements BatchSource {
   @Override
   public @Nullable Batch readBatch() {
     cancellation.throwIfCancelled();
+    if (holdsMemory) {
+      holdsMemory = false;
+      account.releaseBytes();
+    }
     if (pendingBatches.isEmpty()) {
       Spool.Morsel morsel = morsels.takeMorsel();
       if (morsel == null) {
@@ -77,6 +91,11 @@ public final class ResultDecoder implements BatchSource {
       pendingBatches.add(new PendingBatch(morsel, false));
     }
     startReadAhead();
+    long byteCount = measureNextSlice();
+    if (byteCount > MAX_UNCOUNTED_BYTE_COUNT) {
+      holdsMemory = true;
+      account.reserveBytes(DELIVERY_COPY_COUNT * byteCount, cancellation);
+    }
     Batch batch = pendingBatches.element().getBatch();
     int startRow = nextRow;
     nextRow = isPrinted ? findSliceEnd(batch, startRow) : batch.rowCount();
@@ -87,6 +106,21 @@ public final class ResultDecoder implements BatchSource {
       nextRow = 0;
     }
     return slice;
+  }
+
+  /** Keeps no reference to the batch, so that a reader that must wait holds nothing. */
+  private long measureNextSlice() {
+    PendingBatch pending = pendingBatches.element();
+    if (!isPrinted || pending.morsel.byteCount() <= MAX_UNCOUNTED_BYTE_COUNT) {
+      return pending.morsel.byteCount();
+    }
+    Batch batch = pending.getBatch();
+    int endRow = findSliceEnd(batch, nextRow);
+    long byteCount = 0;
+    for (TextColumn column : batch.columns()) {
+      byteCount += column.getOffset(endRow) - column.getOffset(nextRow);
+    }
+    return byteCount;
   }
 
   private void startReadAhead() {

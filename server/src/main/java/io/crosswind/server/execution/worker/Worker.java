@@ -41,6 +41,8 @@ public final class Worker implements AutoCloseable {
   private final OperatorSlots operatorSlots =
       new OperatorSlots(
           Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory());
+  private final DeliveryBudget deliveryBudget =
+      new DeliveryBudget(Runtime.getRuntime().maxMemory() / 8, Duration.ofSeconds(30));
   private final Cache<Long, Boolean> releasedIds =
       Caffeine.newBuilder()
           .maximumSize(MAX_RELEASED_ID_COUNT)
@@ -109,6 +111,10 @@ public final class Worker implements AutoCloseable {
   public List<Spool> getSpools(
       long executionId, List<Integer> streamIds, CancellationToken cancellation) {
     return getExecution(executionId, cancellation).getSpools(streamIds);
+  }
+
+  public DeliveryBudget getDeliveryBudget() {
+    return deliveryBudget;
   }
 
   /** Claims the rows of a result stream for its only reader. */
