@@ -1,15 +1,15 @@
 package io.crosswind.server.batch;
 
-import javax.management.JMException;
-import javax.management.ObjectName;
-import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.ManagementFactory;
-import java.util.List;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import javax.management.JMException;
+import javax.management.ObjectName;
 
 /**
  * Allocates the arrays whose size a query's values decide. One of several megabytes is refused if

@@ -1,14 +1,14 @@
 package io.crosswind.server.batch;
 
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.Objects;
-import java.util.Queue;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.google.common.base.Preconditions;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link SectionWriter} wrote. */
@@ -46,7 +46,9 @@ final class SectionReader implements AutoCloseable {
       System.arraycopy(bytes, position, section, 0, count);
     } else {
       if (decompressor == null) {
-        decompressor = Objects.requireNonNullElseGet(IDLE_DECOMPRESSORS.poll(), () -> new ZstdDecompressCtx().setMagicless(true));
+        decompressor =
+            Objects.requireNonNullElseGet(
+                IDLE_DECOMPRESSORS.poll(), () -> new ZstdDecompressCtx().setMagicless(true));
       }
       int actualCount =
           decompressor.decompressByteArray(section, 0, count, bytes, position, storedCount);

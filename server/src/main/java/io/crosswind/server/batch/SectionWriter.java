@@ -1,13 +1,13 @@
 package io.crosswind.server.batch;
 
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.Objects;
-import java.util.Queue;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.BitSet;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Writes integers and byte sections. Each section is compressed alone, with its own statistics. */
@@ -43,7 +43,11 @@ final class SectionWriter implements AutoCloseable {
   void writeSection(byte[] source, int offset, int count) {
     if (level != 0 && count >= MIN_COMPRESSED_LENGTH) {
       if (compressor == null) {
-        compressor = Objects.requireNonNullElseGet(IDLE_COMPRESSORS.poll(), ZstdCompressCtx::new).setLevel(level).setContentSize(false).setMagicless(true);
+        compressor =
+            Objects.requireNonNullElseGet(IDLE_COMPRESSORS.poll(), ZstdCompressCtx::new)
+                .setLevel(level)
+                .setContentSize(false)
+                .setMagicless(true);
       }
       byte[] compressed =
           LargeArrays.allocateBatchBuffer(Math.toIntExact(Zstd.compressBound(count)));

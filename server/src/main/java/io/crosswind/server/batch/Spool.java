@@ -1,12 +1,12 @@
 package io.crosswind.server.batch;
 
-import java.lang.ref.WeakReference;
 import com.google.common.base.Preconditions;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.Timeouts;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,7 +109,8 @@ public final class Spool implements AutoCloseable {
     } else {
       spillBatch(
           new EncodedBatch(batch.rowCount(), batch.getByteCount(), spillFile.encodeBatch(batch)),
-          batch.getExpandedByteCount(), new WeakReference<>(batch));
+          batch.getExpandedByteCount(),
+          new WeakReference<>(batch));
     }
   }
 
@@ -371,11 +372,13 @@ public final class Spool implements AutoCloseable {
   }
 
   /** A reader that follows the writer closely finds the {@code original} before the collector. */
-  private void spillBatch(EncodedBatch batch, long batchExpandedByteCount, WeakReference<Batch> original) {
+  private void spillBatch(
+      EncodedBatch batch, long batchExpandedByteCount, WeakReference<Batch> original) {
     spilledByteCount.addAndGet(batch.bytes().length);
     scope.recordSpill(batch.bytes().length, spillFile.getFreeByteCount());
     SpillFile.Extent extent = spillFile.writeBytes(batch.bytes());
-    Supplier<Batch> reader = () -> Objects.requireNonNullElseGet(original.get(), () -> spillFile.readBatch(extent));
+    Supplier<Batch> reader =
+        () -> Objects.requireNonNullElseGet(original.get(), () -> spillFile.readBatch(extent));
     appendEntry(
         new Morsel(batch.rowCount(), batch.textByteCount(), reader, true),
         batchExpandedByteCount,

@@ -1,7 +1,6 @@
 package io.crosswind.server.pgwire;
 
 import io.crosswind.planner.error.QueryError;
-import io.crosswind.server.batch.Batch;
 import io.crosswind.server.postgres.MessageWriter;
 import io.crosswind.server.query.ResultColumn;
 import io.crosswind.server.sql.parameter.SessionParameters;
@@ -22,16 +21,13 @@ import org.jspecify.annotations.Nullable;
 final class BackendWriter {
   private static final int FLUSH_BYTE_COUNT = 64 * 1024;
 
-  
-
   private final MessageWriter output;
-  
+
   private final Map<String, String> reportedParameters = new HashMap<>();
   private SessionParameters lastParameters = new SessionParameters(Map.of(), Map.of());
 
   BackendWriter(OutputStream stream) {
     output = new MessageWriter(stream);
-    
   }
 
   /** Starts a message whose fields the caller writes, before {@link #finishMessage}. */

@@ -2,7 +2,6 @@ package io.crosswind.server.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Comparator;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -90,7 +90,9 @@ class DisjunctiveJoinTest {
   void reservesMemoryForTheIndexOfEachAlternative(@TempDir Path directory) {
     var condition =
         new Scalar.Or(
-            IntStream.range(0, 3).mapToObj(column -> compareColumns(Comparator.EQUAL, column)).toList());
+            IntStream.range(0, 3)
+                .mapToObj(column -> compareColumns(Comparator.EQUAL, column))
+                .toList());
     var spools = new SpoolFactory(directory, 256 << 20, 1L << 30);
     var reservedByteCount = new AtomicLong();
     try (var engine = new Engine(spools, 2);
@@ -99,7 +101,8 @@ class DisjunctiveJoinTest {
       engine.runStage(
           new Engine.Request(
               new Operation.Evaluate(
-                  new Relation.Join(Relation.JoinKind.SEMI, createInput(0), createInput(1), condition)),
+                  new Relation.Join(
+                      Relation.JoinKind.SEMI, createInput(0), createInput(1), condition)),
               List.of(),
               List.of(List.of(left), List.of(right)),
               SessionSettings.createDefault("UTC"),

@@ -147,7 +147,8 @@ class SmallHeapTest {
 
   @Test
   void joinOfWideKeysIsNotRefusedForItsOwnGarbage() throws Exception {
-    String rows = "(SELECT e.id, repeat(e.note, 125) AS body FROM %s.events e WHERE id < 25000 OFFSET 0)";
+    String rows =
+        "(SELECT e.id, repeat(e.note, 125) AS body FROM %s.events e WHERE id < 25000 OFFSET 0)";
     for (int run = 0; run < 3; run++) {
       checkQuerySpills(
           "SELECT count(*), sum(length(x.body || y.id)) FROM %s x FULL JOIN %s y USING (body)"

@@ -27,7 +27,13 @@ final class EarlyBuild implements AutoCloseable {
     this.context = context;
     this.definition = definition;
     this.input = input;
-    collector = new RowCollector(context, definition.rightKeys(), 0, Integer.MAX_VALUE, batch -> definition.estimateTableBytes(batch, false));
+    collector =
+        new RowCollector(
+            context,
+            definition.rightKeys(),
+            0,
+            Integer.MAX_VALUE,
+            batch -> definition.estimateTableBytes(batch, false));
   }
 
   void handleCompletion(long rowCount) {

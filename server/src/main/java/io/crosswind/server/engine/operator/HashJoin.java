@@ -154,7 +154,12 @@ public final class HashJoin implements RowSource {
     RowSource probeInput = isTableLeft ? right : left;
     right.setRetained(swapSignal != null);
     try (var collector =
-            new RowCollector(context, definition.getKeys(isTableLeft), depth, Integer.MAX_VALUE, batch -> definition.estimateTableBytes(batch, isTableLeft));
+            new RowCollector(
+                context,
+                definition.getKeys(isTableLeft),
+                depth,
+                Integer.MAX_VALUE,
+                batch -> definition.estimateTableBytes(batch, isTableLeft));
         var probeRows =
             new ConcurrentPartitioner(
                 context, probeInput, definition.getKeys(!isTableLeft), depth)) {
@@ -234,7 +239,8 @@ public final class HashJoin implements RowSource {
     for (int index = 0; index < tablePartitions.size(); index++) {
       Spool tableSpool = tablePartitions.get(index);
       Spool probeSpool = probeRows.listSpools().get(index);
-      if (tableSpool.getRowCount() > 0 && definition.alternatives().isEmpty()
+      if (tableSpool.getRowCount() > 0
+          && definition.alternatives().isEmpty()
           && tableSpool.getRowCount() <= MAX_SMALL_PARTITION_ROW_COUNT
           && probeSpool.getRowCount() <= maxSmallProbeRowCount) {
         smallPartitions.put(tableSpool, probeSpool);

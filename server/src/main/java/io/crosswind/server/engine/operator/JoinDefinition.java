@@ -1,12 +1,12 @@
 package io.crosswind.server.engine.operator;
 
-import io.crosswind.server.engine.runtime.RowCollector;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.schema.VectorType;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.engine.expression.RowFilter;
 import io.crosswind.server.engine.key.KeyColumn;
 import io.crosswind.server.engine.key.Keys;
+import io.crosswind.server.engine.runtime.RowCollector;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -82,7 +82,8 @@ public record JoinDefinition(
             .map(each -> isLeft ? each.leftKeys() : each.rightKeys())
             .distinct()
             .mapToLong(keys ->
-                RowCollector.estimateIndexBytes(batch.selectColumns(keys.stream().map(KeyColumn::index).toList())))
+                RowCollector.estimateIndexBytes(
+                    batch.selectColumns(keys.stream().map(KeyColumn::index).toList())))
             .sum();
   }
 

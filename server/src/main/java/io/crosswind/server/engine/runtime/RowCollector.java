@@ -1,12 +1,12 @@
 package io.crosswind.server.engine.runtime;
 
-import java.util.function.ToLongFunction;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.DictionaryVector;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.engine.key.KeyColumn;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,7 @@ public final class RowCollector implements AutoCloseable {
   private final List<KeyColumn> keys;
   private final int depth;
   private final long maxRowCount;
- private final ToLongFunction<Batch> workingSet;
+  private final ToLongFunction<Batch> workingSet;
   private final MemoryReservation memory;
   private List<Batch> batches = new ArrayList<>();
   private long rowCount;
@@ -36,7 +36,12 @@ public final class RowCollector implements AutoCloseable {
   }
 
   /** {@code workingSet} returns the memory that the operator needs for a batch. */
-  public RowCollector(StageContext context, List<KeyColumn> keys, int depth, long maxRowCount, ToLongFunction<Batch> workingSet) {
+  public RowCollector(
+      StageContext context,
+      List<KeyColumn> keys,
+      int depth,
+      long maxRowCount,
+      ToLongFunction<Batch> workingSet) {
     this.workingSet = workingSet;
 
     this.context = context;

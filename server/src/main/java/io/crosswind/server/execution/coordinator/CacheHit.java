@@ -1,12 +1,12 @@
 package io.crosswind.server.execution.coordinator;
 
-import io.crosswind.server.execution.worker.DeliveryBudget;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.execution.worker.Assignment;
+import io.crosswind.server.execution.worker.DeliveryBudget;
 import io.crosswind.server.execution.worker.ResultDecoder;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.SnapshotReport;
@@ -18,7 +18,11 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A query that the {@link ResultCache} answers. It has the entry's snapshots, and no stage. */
-record CacheHit(QueryRequest request, ResultCache.Entry entry, Reservation reservation, DeliveryBudget.Account deliveryAccount)
+record CacheHit(
+    QueryRequest request,
+    ResultCache.Entry entry,
+    Reservation reservation,
+    DeliveryBudget.Account deliveryAccount)
     implements QueryWork {
   @Override
   public QueryRequest getRequest() {
@@ -75,6 +79,6 @@ record CacheHit(QueryRequest request, ResultCache.Entry entry, Reservation reser
   @Override
   public void close(Ending ending) {
     reservation.close();
- deliveryAccount.close();
+    deliveryAccount.close();
   }
 }

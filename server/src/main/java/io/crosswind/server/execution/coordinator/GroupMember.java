@@ -2,7 +2,6 @@ package io.crosswind.server.execution.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crosswind.server.execution.worker.DeliveryBudget;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -11,6 +10,7 @@ import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.execution.worker.Assignment;
+import io.crosswind.server.execution.worker.DeliveryBudget;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.SnapshotReport;
 import java.util.List;
@@ -30,7 +30,6 @@ final class GroupMember implements QueryWork {
   /** Counts this query at admission. Null for the first member, which the group's one counts. */
   private volatile @Nullable Reservation reservation;
 
-  
   private final DeliveryBudget.Account deliveryAccount;
   private volatile @Nullable CompletableFuture<?> lastReports;
   private volatile boolean hasConfirmedProofs;
@@ -45,7 +44,7 @@ final class GroupMember implements QueryWork {
     this.request = request;
     this.reservation = reservation;
     this.services = services;
- deliveryAccount = services.worker().getDeliveryBudget().openAccount(request.user());
+    deliveryAccount = services.worker().getDeliveryBudget().openAccount(request.user());
   }
 
   QueryGroup getGroup() {

@@ -49,7 +49,11 @@ final class QueryGroups {
     Optional<GroupKey> key = createKey(request, submissionTime, 0);
     Optional<ResultCache.Entry> cached = key.flatMap(each -> findCachedResult(each, request));
     if (cached.isPresent()) {
-      return new CacheHit(request, cached.get(), services.admission().countQuery(request.user()), services.worker().getDeliveryBudget().openAccount(request.user()));
+      return new CacheHit(
+          request,
+          cached.get(),
+          services.admission().countQuery(request.user()),
+          services.worker().getDeliveryBudget().openAccount(request.user()));
     }
     while (true) {
       GroupMember member = addMember(key, request, /* requiresWork= */ false);

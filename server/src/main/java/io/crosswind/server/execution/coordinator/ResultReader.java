@@ -1,12 +1,12 @@
 package io.crosswind.server.execution.coordinator;
 
-import io.crosswind.server.execution.worker.DeliveryBudget;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolLease;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.execution.worker.DeliveryBudget;
 import io.crosswind.server.execution.worker.ResultDecoder;
 import io.crosswind.server.execution.worker.SpoolUnion;
 import io.crosswind.server.execution.worker.Worker;
@@ -45,8 +45,15 @@ final class ResultReader implements BatchSource {
 
   /** If {@code isPrinted}, the rows are converted to text; see {@link ResultDecoder}. */
   ResultReader(Execution execution, Worker worker, boolean isPrinted) {
-    this(execution, worker, isPrinted, true, new CancellationToken(), _ -> {}, worker.getDeliveryBudget().openAccount(""));
- var _ = readerCancellation.onCancel(account::close);
+    this(
+        execution,
+        worker,
+        isPrinted,
+        true,
+        new CancellationToken(),
+        _ -> {},
+        worker.getDeliveryBudget().openAccount(""));
+    var _ = readerCancellation.onCancel(account::close);
   }
 
   /**
@@ -62,7 +69,7 @@ final class ResultReader implements BatchSource {
       CancellationToken queryCancellation,
       Consumer<List<Spool.Morsel>> wholeResultListener,
       DeliveryBudget.Account account) {
- this.account = account;
+    this.account = account;
     this.wholeResultListener = wholeResultListener;
     this.queryCancellation = queryCancellation;
     this.isPrinted = isPrinted;
@@ -88,7 +95,7 @@ final class ResultReader implements BatchSource {
 
   private @Nullable BatchSource tryOpenResult(ResultView view) {
     Prefix prefix = readPrefix(view.streamIds(), addQueryCancellation(view.cancellation()));
-    
+
     List<Integer> indexes = IntStream.range(0, view.streamIds().size()).boxed().toList();
     if (prefix.isWhole()) {
       if (!execution.pinStreams(view, indexes, readerCancellation)) {
@@ -103,7 +110,9 @@ final class ResultReader implements BatchSource {
     }
     return new ResultDecoder(
         new SpoolUnion(indexes.stream().map(this::pinStream).toList(), readerCancellation),
-        isPrinted, account, readerCancellation);
+        isPrinted,
+        account,
+        readerCancellation);
   }
 
   /** With the shape fixed, {@code index} is the same part of the result under every plan. */

@@ -44,7 +44,7 @@ public final class DeliveryBudget {
      */
     void reserveBytes(long byteCount, CancellationToken cancellation) {
       releaseBytes();
- CompletableFuture<Boolean> request = requestBytes(this, byteCount);
+      CompletableFuture<Boolean> request = requestBytes(this, byteCount);
       if (!request.isDone()) {
         var _ =
             cancellation.runWithTimeout(

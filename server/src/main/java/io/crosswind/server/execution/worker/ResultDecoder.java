@@ -1,9 +1,9 @@
 package io.crosswind.server.execution.worker;
 
-import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.batch.Spool;
+import io.crosswind.server.batch.TextColumn;
 import io.crosswind.server.concurrent.CancellationToken;
 import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
@@ -38,7 +38,7 @@ public final class ResultDecoder implements BatchSource {
   private final CancellationToken cancellation;
   private final Deque<PendingBatch> pendingBatches = new ArrayDeque<>();
   private int nextRow;
- private boolean holdsMemory;
+  private boolean holdsMemory;
 
   private final class PendingBatch {
     private final Spool.Morsel morsel;
@@ -69,8 +69,12 @@ public final class ResultDecoder implements BatchSource {
   }
 
   /** If {@code isPrinted}, the batches are slices of text. */
-  public ResultDecoder(MorselSource morsels, boolean isPrinted, DeliveryBudget.Account account, CancellationToken cancellation) {
- this.account = account;
+  public ResultDecoder(
+      MorselSource morsels,
+      boolean isPrinted,
+      DeliveryBudget.Account account,
+      CancellationToken cancellation) {
+    this.account = account;
     this.morsels = morsels;
     this.isPrinted = isPrinted;
     this.cancellation = cancellation;

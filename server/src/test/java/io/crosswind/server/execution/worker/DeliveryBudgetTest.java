@@ -32,7 +32,8 @@ class DeliveryBudgetTest {
     first.reserveBytes(700, cancellation);
     var second =
         CompletableFuture.runAsync(
-            () -> budget.openAccount("bob").reserveBytes(700, cancellation), Thread::startVirtualThread);
+            () -> budget.openAccount("bob").reserveBytes(700, cancellation),
+            Thread::startVirtualThread);
     assertThat(second).failsWithin(Duration.ofMillis(100));
 
     first.close();
