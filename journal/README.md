@@ -104,6 +104,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Large catalogs](catalog-large.md)
 - [A column that one source renames or drops](catalog-renamed-columns.md)
 - [Foreign keys in the catalog](catalog-foreign-keys.md)
+- [Functions of the sources' extensions](catalog-extension-functions.md)
 - [Stale and missing statistics](catalog-statistics.md)
 
 ## Cluster and transport

@@ -1,6 +1,7 @@
 package io.crosswind.planner.algebra;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,14 @@ public record Routine(
     boolean returnsSet,
     @Nullable String schema,
     @Nullable String extension) {
+  /**
+   * PostgreSQL's own extensions that define base types and have no side effects, which nodes
+   * install. Some values of {@code seg} have no text that parses back to them, so that type is
+   * opaque.
+   */
+  public static final Set<String> NODE_EXTENSIONS =
+      Set.of("citext", "cube", "hstore", "isn", "ltree");
+
   /** A cast that keeps the value's bytes. */
   public static final String BINARY_CAST = "";
 
@@ -89,5 +98,10 @@ public record Routine(
   public static Routine ofCast(String implementation, String sourceType, Volatility volatility) {
     boolean isStrict = !implementation.equals(DOMAIN_CAST);
     return new Routine(Syntax.CAST, "", implementation, List.of(sourceType), volatility, isStrict);
+  }
+
+  /** Returns whether nodes have only its signature, so that a source must evaluate it. */
+  public boolean isSourceOnly() {
+    return extension != null && !NODE_EXTENSIONS.contains(extension);
   }
 }

@@ -51,6 +51,7 @@ import io.crosswind.planner.schema.VersionIndependence;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -319,6 +320,12 @@ final class Portability {
 
   private void addRoutine(Routine routine, List<Scalar> arguments, ValueType resultType) {
     if (routine.equals(Routine.GROUPING)) {
+      return;
+    }
+    if (routine.isSourceOnly()) {
+      // There is no other result to agree with.
+      requirements.add(new Extension(Objects.requireNonNull(routine.extension())));
+      addTypeName(resultType);
       return;
     }
     List<ValueType> types = new ArrayList<>(Lists.transform(arguments, Scalar::type));

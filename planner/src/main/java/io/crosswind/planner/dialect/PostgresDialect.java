@@ -2,6 +2,7 @@ package io.crosswind.planner.dialect;
 
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Scalar;
+import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.dialect.Requirement.Collation;
 import io.crosswind.planner.dialect.Requirement.Extension;
@@ -103,6 +104,22 @@ public final class PostgresDialect implements Dialect {
             .printStatement(relation),
         relation,
         source);
+  }
+
+  /**
+   * Returns {@code scalar}, which has no subquery, with the SQL of its variables from {@code
+   * names}.
+   */
+  public String printExpression(Scalar scalar, Map<Variable, String> names, String source) {
+    var bindings = new Bindings();
+    names.forEach((variable, name) -> bindings.bindColumn(variable, name, name));
+    return new ScalarPrinter(
+            SourceTarget.createForFragment(catalog, source),
+            bindings::getBinding,
+            (_, _) -> {
+              throw new IllegalArgumentException("the expression has a subquery: " + scalar);
+            })
+        .printScalar(scalar);
   }
 
   private String wrapSourceSql(String sql, Relation relation, String source) {

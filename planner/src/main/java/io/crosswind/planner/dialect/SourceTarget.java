@@ -47,6 +47,13 @@ final class SourceTarget implements SqlTarget {
     this.inputColumnCounts = inputColumnCounts;
   }
 
+  /** Returns a target whose text may become part of any statement, under any search path. */
+  static SourceTarget createForFragment(Catalog catalog, String source) {
+    var target = new SourceTarget(catalog, source, List.of(), number -> "$" + number);
+    target.readsView = true;
+    return target;
+  }
+
   /** Returns the user-defined type that is {@code type} or its element type. */
   static Optional<UserType> findUserType(Catalog catalog, ValueType type) {
     String elementName = Types.getElementType(type).name().replace("\"", "");

@@ -1,11 +1,14 @@
 package io.crosswind.planner.search;
 
+import io.crosswind.planner.dialect.PostgresDialect;
 import io.crosswind.planner.physical.LogicalQuery;
 import io.crosswind.planner.request.PlanningRequest;
 import io.crosswind.planner.rules.CatalogQuery;
 import io.crosswind.planner.rules.SourceCasts;
 import io.crosswind.planner.rules.SourceClock;
+import io.crosswind.planner.rules.SourceFunctions;
 import io.crosswind.planner.rules.StorageFunctions;
+import java.util.Optional;
 
 /** The entry point of planning. */
 public final class QueryPlanner {
@@ -32,7 +35,9 @@ public final class QueryPlanner {
         new CatalogQuery(request.relation(), request.nextVariableId(), request.catalog());
     CatalogQuery query =
         SourceClock.replaceClockCalls(
-            StorageFunctions.moveToScans(SourceCasts.moveToScans(analyzed, request.options())));
+            StorageFunctions.moveToScans(
+                SourceCasts.moveToScans(
+                    moveSourceFunctions(analyzed, request), request.options())));
     return new CopySelector(
         new PlanningRequest(
             query.relation(),
@@ -48,5 +53,16 @@ public final class QueryPlanner {
             request.options().randomPlanSeed() == 0
                 ? new PlanSearch(new LogicalQuery(bound))
                 : new RandomPlanSpace(new LogicalQuery(bound)));
+  }
+
+  private static CatalogQuery moveSourceFunctions(CatalogQuery query, PlanningRequest request) {
+    var dialect = new PostgresDialect(request);
+    return SourceFunctions.moveToScans(
+        query,
+        request.parameters(),
+        (scalar, names, source) ->
+            dialect.canEvaluate(scalar, source)
+                ? Optional.of(dialect.printExpression(scalar, names, source))
+                : Optional.empty());
   }
 }

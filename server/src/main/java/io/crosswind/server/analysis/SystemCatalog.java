@@ -84,15 +84,19 @@ public final class SystemCatalog {
       """;
   private static final String COLLATION_SQL =
       "SELECT format('%s.%I', collnamespace::regnamespace, collname) FROM pg_collation WHERE oid = $1";
+
+  /** The body of a source's function names its extension. */
   private static final String FUNCTION_SQL =
       """
       SELECT proname, provolatile, proisstrict, proleakproof, proretset,
         nullif(pronamespace::regnamespace::text, 'pg_catalog'),
-        (SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+        coalesce((SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
          WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'),
+         substring(prosrc FROM '^-- extension ([a-z0-9_-]+)')),
         array_to_string(ARRAY(SELECT format_type(unnest(proargtypes), -1)), E'\\n')
       FROM pg_proc p WHERE oid = $1\
       """;
+
   private static final String OPERATOR_SQL =
       """
       SELECT oprname, oprcode::oid, nullif(oprnamespace::regnamespace::text, 'pg_catalog'),

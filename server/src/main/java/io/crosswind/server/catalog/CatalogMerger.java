@@ -108,6 +108,7 @@ final class CatalogMerger {
       }
     }
 
+    types.mergeFunctions();
     Map<String, SourceProfile> profiles = new LinkedHashMap<>();
     Map<String, SourceProfile.Identity> identities = SourceIdentity.mapIdentities(config);
     for (SourceConfig source : config.sources()) {

@@ -4,30 +4,23 @@ import static io.crosswind.planner.schema.SqlText.quoteLiteral;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.hash.Hashing;
+import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.source.SourceSchema;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** Writes the statements that create imported types and collations in the private PostgreSQL. */
 final class TypeDefinitions {
-  /**
-   * PostgreSQL's own extensions that define base types and have no side effects. Some values of
-   * {@code seg} have no text that parses back to them, so that type is opaque.
-   */
-  private static final Set<String> SUPPORTED_EXTENSIONS =
-      Set.of("citext", "cube", "hstore", "isn", "ltree");
-
   private TypeDefinitions() {}
 
   /** Returns the extension that gives {@code type} its operators on a node. */
   static Optional<String> findExtension(SourceSchema.Type type) {
     return Optional.ofNullable(type.extension())
         .filter(name ->
-            type.kind() == SourceSchema.TypeKind.OPAQUE && SUPPORTED_EXTENSIONS.contains(name));
+            type.kind() == SourceSchema.TypeKind.OPAQUE && Routine.NODE_EXTENSIONS.contains(name));
   }
 
   static String defineExtension(String extension) {

@@ -6,6 +6,7 @@ import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.UserType;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.source.ExtensionFunction;
 import io.crosswind.server.source.SourceSchema;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -80,6 +81,20 @@ final class TypeMerger {
         && reservedNames.add(location)) {
       reservedMultiranges.put(rangeName, multirange.name());
     }
+  }
+
+  /**
+   * Adds the signatures of the sources' functions. Call it last, so that the tables' types keep
+   * their names.
+   */
+  void mergeFunctions() {
+    var stubs = new ExtensionStubs();
+    for (SourceTypes source : new TreeMap<>(sources).values()) {
+      for (ExtensionFunction function : source.schema.functions()) {
+        stubs.addFunction(function, name -> source.translateType(ValueType.of(name)).name());
+      }
+    }
+    stubs.listTypes().forEach(type -> types.put(type.name(), type));
   }
 
   SourceTypes getSourceTypes(String source) {

@@ -271,6 +271,23 @@ public final class AccessControl {
   }
 
   /**
+   * Throws SQLSTATE 42501, and records that, unless the client may call the functions of {@code
+   * extension}.
+   */
+  public void checkExtensionGrant(Client client, String extension, String sql) {
+    if (!getUser(client).canReadTable(new TableName(Grant.EXTENSION_SCHEMA, extension))) {
+      recordEvent(
+          "permission_denied",
+          client,
+          Map.of("extension", extension, "sql", AuditLog.truncateText(sql)));
+      throw new QueryException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for extension %s: its functions need the grant %s.%1$s"
+              .formatted(extension, Grant.EXTENSION_SCHEMA));
+    }
+  }
+
+  /**
    * Call this before the action. Throws 57P03 if the event cannot be written, and 53000 if the user
    * writes too much.
    */

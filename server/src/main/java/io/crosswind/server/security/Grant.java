@@ -23,6 +23,10 @@ public record Grant(String schema, String table, boolean isAmbiguous, boolean ex
   private static final Pattern QUOTED_FORM =
       Pattern.compile("(\"[^*,\"]+\"|[^*,.\"]+)\\.(\"[^*,\"]+\"|[^*,.\"]+|\\*)");
   private static final String WILDCARD = "*";
+
+  /** A grant in this schema allows the functions of the sources' extension of that name. */
+  static final String EXTENSION_SCHEMA = "extensions";
+
   static final Grant ALL_TABLES = new Grant(WILDCARD, WILDCARD);
 
   public Grant(String schema, String table) {
@@ -61,6 +65,7 @@ public record Grant(String schema, String table, boolean isAmbiguous, boolean ex
         config.sources().stream().map(SourceConfig::name).collect(Collectors.toSet());
     return sourceNames.contains(resolveSchema(sourceNames).schema)
         || equals(ALL_TABLES)
+        || schema.equals(EXTENSION_SCHEMA)
         || (schema.equals("public") && !config.allTables().isEmpty())
         || config.views().stream().anyMatch(view -> equals(new Grant("public", view.name())))
         || config.tables().stream()

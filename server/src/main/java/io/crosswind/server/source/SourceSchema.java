@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The readable tables of one source database, with type and collation names as they are there.
  *
- * @param types the user-defined types that {@code tables} use, directly or not
+ * @param types the user-defined types that {@code tables} and {@code functions} use, directly or
+ *     not
  * @param collations the user-defined collations that {@code tables} and {@code types} may use
  * @param hasStandardMoney whether {@code money} has the scale and the text that it has on a node
  * @param childTables the tables whose rows are also those of a readable parent table
@@ -37,16 +38,48 @@ public record SourceSchema(
     List<TableName> childTables,
     List<TableName> lockedViews,
     List<TableOid> tableOids,
-    List<ForeignKey> foreignKeys) {
+    List<ForeignKey> foreignKeys,
+    List<ExtensionFunction> functions) {
 
   /** A table's OID, which stays when it moves to another schema. */
   public record TableOid(TableName name, long oid) {}
 
-  /** A stored schema may lack the last three components. */
+  /** A stored schema may lack the last four components. */
   public SourceSchema {
     lockedViews = Objects.requireNonNullElse(lockedViews, List.of());
     tableOids = Objects.requireNonNullElse(tableOids, List.of());
     foreignKeys = Objects.requireNonNullElse(foreignKeys, List.of());
+    functions = Objects.requireNonNullElse(functions, List.of());
+  }
+
+  /** Creates a schema without functions. */
+  public SourceSchema(
+      int majorVersion,
+      String encoding,
+      DatabaseLocale locale,
+      List<SourceTable> tables,
+      List<Type> types,
+      List<Collation> collations,
+      ServerEnvironment environment,
+      boolean hasStandardMoney,
+      List<TableName> childTables,
+      List<TableName> lockedViews,
+      List<TableOid> tableOids,
+      List<ForeignKey> foreignKeys) {
+    this(
+        majorVersion,
+        encoding,
+        locale,
+        tables,
+        types,
+        collations,
+        environment,
+        hasStandardMoney,
+        childTables,
+        lockedViews,
+        tableOids,
+        foreignKeys,
+        List.of());
   }
 
   /** An {@code OPAQUE} type is a base type, or a range with its own functions. */
@@ -161,7 +194,8 @@ public record SourceSchema(
         childTables,
         lockedViews,
         tableOids,
-        foreignKeys);
+        foreignKeys,
+        functions);
   }
 
   /** Takes the definition of each locked view from {@code previous}, if the view is unchanged. */
@@ -194,7 +228,8 @@ public record SourceSchema(
         childTables,
         missingViews,
         tableOids,
-        foreignKeys);
+        foreignKeys,
+        functions);
   }
 
   /**
@@ -214,7 +249,8 @@ public record SourceSchema(
         childTables,
         lockedViews,
         tableOids,
-        foreignKeys);
+        foreignKeys,
+        functions);
   }
 
   public Optional<SourceTable> findTable(TableName name) {

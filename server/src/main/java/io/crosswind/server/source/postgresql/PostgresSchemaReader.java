@@ -20,6 +20,7 @@ import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.scheduling.ConnectionBudget;
+import io.crosswind.server.source.ExtensionFunction;
 import io.crosswind.server.source.PageSample;
 import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.SourceSchema;
@@ -110,6 +111,7 @@ record PostgresSchemaReader(
             Command.of(ClockViews.VIEWS_SQL),
             Command.of(SchemaQueries.TABLE_OIDS),
             Command.of(SchemaQueries.FOREIGN_KEYS),
+            Command.of(ExtensionQueries.FUNCTIONS),
             Command.of("COMMIT"));
     var clockViews = new ClockViews(parseRows(results.get(6), ClockViews.View.class));
     CommandResult.Row database = results.get(1).getFirstRow();
@@ -127,7 +129,8 @@ record PostgresSchemaReader(
         parseRows(results.get(5), TableName.class),
         clockViews.listLockedViews(),
         parseRows(results.get(7), SourceSchema.TableOid.class),
-        parseRows(results.get(8), ForeignKey.class));
+        parseRows(results.get(8), ForeignKey.class),
+        parseRows(results.get(9), ExtensionFunction.class));
   }
 
   @Override

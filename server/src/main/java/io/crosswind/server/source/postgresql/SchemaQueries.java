@@ -386,6 +386,7 @@ final class SchemaQueries {
         SELECT atttypid FROM pg_attribute
         WHERE attnum > 0 AND NOT attisdropped AND atttypid >= 16384
           AND attrelid IN (SELECT c.oid %1$s)
+        UNION %5$s
         UNION SELECT atttypid FROM used JOIN part USING (id) WHERE atttypid >= 16384)
       SELECT json_build_object('name', format_type(t.oid, NULL),
         'unquotedName', json_build_object('schema', n.nspname, 'name', t.typname),
@@ -424,7 +425,8 @@ final class SchemaQueries {
       WHERE NOT EXISTS (SELECT FROM pg_type WHERE typarray = t.oid)
       ORDER BY n.nspname, t.typname\
       """
-          .formatted(READABLE_TABLES, COLUMN, DOMAIN_CHECKS, DOMAIN_DEFAULT);
+          .formatted(
+              READABLE_TABLES, COLUMN, DOMAIN_CHECKS, DOMAIN_DEFAULT, ExtensionQueries.USED_TYPES);
 
   /** One {@link SourceSchema.Collation} for each. The locale's column depends on the version. */
   static final String COLLATIONS =
@@ -529,6 +531,7 @@ final class SchemaQueries {
       SELECT concat(sum(definition_hash),
           (SELECT database::text FROM (%s) AS database), (SELECT sum(oid::bigint) FROM pg_cast),
           (SELECT sum(hashtext(oid || conname)) FROM pg_constraint WHERE contype = 'f' AND conparentid = 0),
+          (SELECT sum(hashtext(extname || extversion)) FROM pg_extension),
           (SELECT sum(hashtext(oid || typdefault)) FROM pg_type WHERE oid >= 16384)),
         concat(sum(statistics_hash)),
         coalesce(json_object_agg(oid, definition_hash # statistics_hash # comments_hash), '{}')

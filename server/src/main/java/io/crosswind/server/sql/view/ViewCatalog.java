@@ -8,6 +8,7 @@ import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.rules.SourceFunctions;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableName;
@@ -286,6 +287,10 @@ public final class ViewCatalog {
           .ifPresent(table -> {
             throw accessControl.denyTable(client, table, query.sql());
           });
+    }
+    if (!user.canReadAllTables()) {
+      SourceFunctions.listExtensions(query.relation())
+          .forEach(extension -> accessControl.checkExtensionGrant(client, extension, query.sql()));
     }
   }
 

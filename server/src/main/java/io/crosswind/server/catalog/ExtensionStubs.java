@@ -1,0 +1,113 @@
+package io.crosswind.server.catalog;
+
+import io.crosswind.planner.schema.SqlText;
+import io.crosswind.planner.schema.UserType;
+import io.crosswind.server.source.ExtensionFunction;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
+/**
+ * Defines the sources' extension functions, operators and casts in the private PostgreSQL, so that
+ * it can resolve their calls. They raise an error if they run there. Those of one extension depend
+ * on an empty type, and are created and dropped with it.
+ */
+final class ExtensionStubs {
+  private final Map<String, StringBuilder> scriptsByExtension = new TreeMap<>();
+
+  /** Of equal signatures in several extensions or versions, the first counts. */
+  private final Set<List<Object>> signatures = new HashSet<>();
+
+  /** {@code logicalTypes} translates a type's name at the source of {@code function}. */
+  void addFunction(ExtensionFunction function, UnaryOperator<String> logicalTypes) {
+    List<String> types = function.argumentTypes().stream().map(logicalTypes).toList();
+    String resultType = logicalTypes.apply(function.resultType());
+    if (!signatures.add(List.of(function.name(), types))) {
+      return;
+    }
+    String name = "public." + SqlText.quoteIdentifier(function.name());
+    var arguments = new StringJoiner(", ");
+    for (int index = 0; index < types.size(); index++) {
+      arguments.add(
+          types.get(index)
+              + (index < types.size() - function.defaultCount() ? "" : " DEFAULT NULL"));
+    }
+    String description =
+        function.operators().isEmpty()
+            ? function.name()
+            : function.name() + " (" + String.join(", ", function.operators()) + ")";
+    // The space before each type lets CatalogObjects find it.
+    StringBuilder script =
+        scriptsByExtension
+            .computeIfAbsent(function.extension(), _ -> new StringBuilder())
+            .append(
+                "CREATE FUNCTION %s( %s) RETURNS %s LANGUAGE plpgsql %s %s AS %s;\n"
+                    .formatted(
+                        name,
+                        arguments,
+                        resultType,
+                        function.isImmutable() ? "IMMUTABLE" : "STABLE",
+                        function.isStrict() ? "STRICT" : "",
+                        SqlText.quoteLiteral(formatBody(function.extension(), description))));
+    for (String symbol : function.operators()) {
+      if (signatures.add(List.of(symbol, types))) {
+        script.append(
+            "CREATE OPERATOR public.%s (FUNCTION = %s, LEFTARG = %s, RIGHTARG = %s);\n"
+                .formatted(symbol, name, types.getFirst(), types.getLast()));
+      }
+    }
+    // Nodes convert an opaque value to text themselves, and refuse to convert it to JSON.
+    if (function.castContext() != null
+        && !resultType.matches("text|character.*|jsonb?")
+        && signatures.add(List.of("::" + resultType, types))) {
+      // An implicit cast of a built-in type could change the meaning of calls without the
+      // extension.
+      boolean isImplicit =
+          function.castContext().equals("i")
+              && types.getFirst().contains(".")
+              && resultType.contains(".");
+      script.append(
+          "CREATE CAST ( %1$s AS %2$s) WITH FUNCTION %3$s(%1$s) %4$s;\n"
+              .formatted(types.getFirst(), resultType, name, isImplicit ? "AS IMPLICIT" : ""));
+    }
+  }
+
+  List<UserType> listTypes() {
+    List<UserType> types = new ArrayList<>();
+    scriptsByExtension.forEach((extension, script) -> {
+      String name = "public." + SqlText.quoteIdentifier("extension#" + extension);
+      String dependencies = formatDependencies(name, extension);
+      types.add(
+          new UserType(
+              name, "CREATE TYPE " + name + " AS ENUM ();\n" + script + dependencies, Map.of()));
+    });
+    return types;
+  }
+
+  private static String formatBody(String extension, String description) {
+    return """
+    -- extension %1$s
+    BEGIN RAISE feature_not_supported USING
+      MESSAGE = 'cannot evaluate %2$s of extension %1$s outside a source',
+      DETAIL = 'Its arguments must be constants and at least one column, all of one table whose sources have the extension.',
+      HINT = 'Call it in the subquery that reads the table, or in a view at the source.';
+    END\
+    """
+        .formatted(extension, description);
+  }
+
+  private static String formatDependencies(String typeName, String extension) {
+    return """
+    INSERT INTO pg_depend SELECT 'pg_proc'::regclass, oid, 0, 'pg_type'::regclass, %s::regtype, 0, 'n'
+    FROM pg_proc WHERE starts_with(prosrc, %s);
+    """
+        .formatted(
+            SqlText.quoteLiteral(typeName),
+            SqlText.quoteLiteral("-- extension " + extension + "\n"));
+  }
+}

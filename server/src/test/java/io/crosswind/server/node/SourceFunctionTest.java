@@ -1,0 +1,215 @@
+package io.crosswind.server.node;
+
+import static io.crosswind.server.node.TestCluster.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.crosswind.server.postgres.TestPostgres;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SourceFunctionTest {
+  private static final String TEXT_TABLES =
+      """
+      CREATE EXTENSION pg_trgm; CREATE EXTENSION unaccent; CREATE EXTENSION tablefunc; CREATE EXTENSION intarray;
+      CREATE TABLE firms AS SELECT id, 'Société ' || md5(id::text) AS name FROM generate_series(1, 20000) id;
+      CREATE INDEX firms_name ON firms USING gin (name gin_trgm_ops);
+      GRANT SELECT ON firms TO reader; ANALYZE;
+      """;
+  private static final String SPATIAL_TABLES =
+      """
+      CREATE EXTENSION postgis;
+      CREATE TABLE stops AS SELECT id, ST_SetSRID(ST_MakePoint(id % 173 / 10.0, id / 173 / 10.0), 4326)::geometry(Point, 4326) AS location
+        FROM generate_series(1, 20000) id;
+      CREATE INDEX stops_location ON stops USING gist (location);
+      CREATE TABLE zones AS SELECT id, ST_MakeEnvelope(id, 0, id + 0.55, 0.55, 4326) AS area FROM generate_series(1, 3) id;
+      GRANT SELECT ON stops, zones TO reader; ANALYZE;
+      """;
+
+  private static TestCluster cluster;
+  private static boolean hasPostgis;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = TestCluster.startSecuredWithConfig(UnaryOperator.identity());
+    hasPostgis =
+        cluster
+                .getSource()
+                .queryLong("SELECT count(*) FROM pg_available_extensions WHERE name = 'postgis'")
+            > 0;
+    for (String database : List.of("sales", "postgres")) {
+      cluster.getSource().executeScript(database, TEXT_TABLES + (hasPostgis ? SPATIAL_TABLES : ""));
+    }
+    TestPostgres.waitUntil(
+        () -> cluster.runQuery(0, "SELECT count(*) FROM sales.firms").equals("20000"));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM sales.firms WHERE name % 'c4ca4238a0b923820dcc509a6f758' ORDER BY id",
+        "SELECT count(*) FROM sales.firms WHERE id < 900 AND unaccent(name) LIKE unaccent('Sociéte a%')",
+        "SELECT id, similarity(name, 'c81e728d') FROM sales.firms ORDER BY name <-> 'c81e728d', id LIMIT 3",
+        "SELECT c.name, unaccent(f.name) FROM customers c JOIN sales.firms f USING (id) ORDER BY id",
+        "SELECT c.id, unaccent(f.name) FROM customers c LEFT JOIN sales.firms f ON f.id = c.id - 10 ORDER BY 1",
+        "SELECT c.id, unaccent(coalesce(f.name, 'é')) FROM sales.firms f LEFT JOIN customers c USING (id) WHERE f.id < 30 ORDER BY f.id",
+        "SELECT left(unaccent(name), 9), count(*) FROM sales.firms GROUP BY 1 ORDER BY 1",
+        "SELECT id, CASE WHEN id < 3 THEN unaccent(name) END FROM sales.firms WHERE id < 5 ORDER BY id",
+        "SELECT id FROM customers c WHERE EXISTS (SELECT FROM sales.firms f WHERE f.id = c.id AND unaccent(f.name) LIKE '%e c%') ORDER BY id",
+        "SELECT id FROM customers WHERE ARRAY[id] <@ ARRAY[2, 3] ORDER BY id",
+        "SELECT 7 % 4, point(0, 0) <-> '(3,4)', 'a' || 'b'"
+      })
+  void callsTextFunctionsAtTheSource(String sql) throws SQLException {
+    assertSameRows(sql);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, ST_AsText(location), location::text, location FROM sales.stops WHERE id < 5 ORDER BY id",
+        "SELECT count(*) FROM sales.stops WHERE location && ST_MakeEnvelope(0, 0, 2, 2, 4326)",
+        "SELECT id FROM sales.stops WHERE ST_DWithin(location::geography, 'SRID=4326;POINT(3 3)', 12000) ORDER BY id",
+        "SELECT id FROM sales.stops ORDER BY location <-> ST_SetSRID(ST_MakePoint(5.01, 5.02), 4326) LIMIT 3",
+        "SELECT c.name, ST_X(location), ST_AsGeoJSON(location, 2) FROM customers c JOIN sales.stops USING (id) ORDER BY id",
+        "SELECT sum(ST_Distance(location, 'SRID=4326;POINT(1 1)')::numeric(9, 3)) FROM sales.stops",
+        "SELECT z.id, count(*) FROM sales.zones z JOIN sales.stops s ON ST_Intersects(z.area, s.location) GROUP BY 1 ORDER BY 1"
+      })
+  void callsPostgisAtTheSource(String sql) throws SQLException {
+    assumeTrue(hasPostgis, "PostGIS is not installed");
+    assertSameRows(sql);
+  }
+
+  @Test
+  void usesTheIndexWithAParameter() throws SQLException {
+    String sql = "SELECT id FROM sales.firms WHERE name % ?";
+    try (Connection connection = cluster.connect(0, "root");
+        var query = connection.prepareStatement(sql);
+        var explain = connection.prepareStatement("EXPLAIN ANALYZE " + sql)) {
+      query.setString(1, "it's c4ca4238a0b923820dcc509a6f758");
+      explain.setString(1, "c4ca4238a0b923820dcc509a6f758");
+
+      assertThat(TestCluster.readRows(query.executeQuery())).containsExactly("1");
+      assertThat(String.join("\n", TestCluster.readRows(explain.executeQuery())))
+          .contains("Index Scan on firms_name");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT unaccent('é')",
+        "SELECT unaccent(name) FROM customers",
+        "SELECT similarity(c.name, f.name) FROM customers c JOIN sales.firms f USING (id)"
+      })
+  void explainsCallThatNoSourceCanEvaluate(String sql) {
+    assertThat(cluster.runQuery(0, sql))
+        .startsWith("0A000")
+        .containsPattern("cannot evaluate \\w+ of extension \\w+ outside a source");
+  }
+
+  @Test
+  void keepsRowsOfAPolicyAwayFromCalls() throws Exception {
+    try (TestCluster restricted =
+        TestCluster.startSecuredWithConfig(config ->
+            config
+                + "policies:\n  - {table: customers, group: sellers, row_filter: 'id = 2', masks: {name: \"'é'\"}}\n")) {
+      restricted.getSource().executeScript("crm", "CREATE EXTENSION fuzzystrmatch");
+      restricted.runCommand("", "add-group", "sellers", "--grant", "customers,extensions.*");
+      restricted.runCommand(TestCluster.PASSWORD, "add-user", "seller", "--group", "sellers");
+      // The function fails for a text of over 255 characters, which only the hidden rows have.
+      String sql =
+          "SELECT id, levenshtein(name, 'é') FROM customers WHERE levenshtein(repeat('x', abs(id - 2) * 300), 'x') = 1";
+
+      Awaitility.await()
+          .ignoreExceptions()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() -> {
+            try (Connection seller = restricted.connect(0, "seller")) {
+              assertThat(queryRows(seller, sql)).containsExactly("2|0");
+            }
+          });
+    }
+  }
+
+  @Test
+  void callsFunctionInASavedView() throws SQLException {
+    try (Connection connection = cluster.connect(0, "root");
+        var statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE VIEW plain_firms AS SELECT id, unaccent(name) AS name FROM sales.firms");
+
+      assertThat(
+              queryRows(
+                  connection,
+                  "SELECT left(f.name, 7) FROM plain_firms f JOIN customers USING (id) WHERE id = 1"))
+          .containsExactly("Societe");
+    }
+  }
+
+  @Test
+  void omitsFunctionsThatRunSql() {
+    assertThat(cluster.runQuery(0, "SELECT * FROM crosstab2('SELECT name, name, name FROM firms')"))
+        .startsWith("42883");
+  }
+
+  @Test
+  void needsAGrantOnTheExtension() throws SQLException {
+    cluster.runCommand(
+        TestCluster.PASSWORD, "add-user", "searcher", "--grant", "sales.*,extensions.unaccent");
+    String sql = "SELECT left(unaccent(name), 7) FROM sales.firms WHERE id = 1";
+    try (Connection analyst = cluster.connect(0, "analyst")) {
+      assertThatThrownBy(() -> queryRows(analyst, sql))
+          .hasMessageContaining("the grant extensions.unaccent");
+    }
+    Awaitility.await()
+        .ignoreExceptions()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> {
+          try (Connection searcher = cluster.connect(0, "searcher")) {
+            assertThat(queryRows(searcher, sql)).containsExactly("Societe");
+          }
+        });
+  }
+
+  @Test
+  void followsTheRemovalOfAnExtension() {
+    String sql = "SELECT soundex(name) FROM customers WHERE id = 1";
+    cluster.getSource().executeScript("crm", "CREATE EXTENSION fuzzystrmatch");
+    TestPostgres.waitUntil(() -> cluster.runQuery(0, sql).equals("C235"));
+
+    cluster.getSource().executeScript("crm", "DROP EXTENSION fuzzystrmatch");
+
+    TestPostgres.waitUntil(() ->
+        cluster.runQuery(0, "SELECT count(*) FROM pg_proc WHERE proname = 'soundex'").equals("0"));
+    assertThat(cluster.runQuery(0, sql)).startsWith("42883");
+  }
+
+  private static void assertSameRows(String sql) throws SQLException {
+    try (Connection connection = cluster.connect(0, "root");
+        Connection reference =
+            DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:%d/postgres?user=reader"
+                    .formatted(cluster.getSource().getPort()))) {
+      assertThat(queryRows(connection, sql))
+          .isNotEmpty()
+          .isEqualTo(queryRows(reference, sql.replace("sales.", "")));
+    }
+  }
+}
