@@ -81,6 +81,13 @@ function locateReplacedWork(query, cluster, switchMs) {
   return longest ? locateSegment(longest, query.node, cluster) : "";
 }
 
+function locateDelivery(query, cluster) {
+  const copyNode = query.result_nodes?.find((node) => node !== query.node);
+  return copyNode
+    ? `on the link from ${query.node} to ${copyNode}, ${describeRoute([query.node, copyNode], cluster)}`
+    : `from ${query.node} to the query log or the SQL client`;
+}
+
 /**
  * Sums the critical path by cause. Where a stage overlaps its input, the input's time counts. A gap
  * before a stage is the time of a replaced plan up to the switch, and then network time.
@@ -97,7 +104,11 @@ function attributeTime(query, cluster, path, elapsedMs) {
     }
     coveredMs += durationMs;
   };
-  addInterval(query.attempt > 1 ? "earlier" : "planning", Math.min(...query.stages.map((stage) => stage.dispatch_ms ?? stage.start_ms)));
+  addInterval(
+    query.attempt > 1 ? "earlier" : "planning",
+    Math.min(...query.stages.map((stage) => stage.dispatch_ms ?? stage.start_ms)),
+    query.earlier_nodes?.length > 0 ? `on ${query.earlier_nodes.join(" and ")}` : "",
+  );
   path.toReversed().forEach((stage, index, stages) => {
     const [senderNode, receiverNode] = [stages[index - 1]?.node ?? query.node, stages[index + 1]?.node ?? query.node];
     const switchMs = query.switches.findLast((planSwitch) => planSwitch.at_ms <= stage.start_ms)?.at_ms ?? 0;
@@ -108,7 +119,7 @@ function attributeTime(query, cluster, path, elapsedMs) {
     }
   });
   if (isFinal(query)) {
-    addInterval("delivery", elapsedMs, `on the link from ${query.node} to the result's second node or the SQL client`);
+    addInterval("delivery", elapsedMs, locateDelivery(query, cluster));
   } else {
     addInterval("pending", elapsedMs);
   }

@@ -7,6 +7,7 @@ import { createHtml, createRow, formatCount, formatDuration, updateContent } fro
 import { initializeEditor, showQueryInEditor } from "./editor.js";
 import { renderMap } from "./map.js";
 import { showResultOf } from "./result.js";
+import { initializeSharing, showSharing } from "./sharing.js";
 import { initializeTables } from "./tables.js";
 
 const REFRESH_INTERVAL_MS = 1000;
@@ -110,6 +111,7 @@ async function refreshOverview() {
 function showSelection(query, emptyMessage) {
   showQueryInEditor(query);
   showResultOf(query);
+  showSharing(query);
   if (query) {
     renderDetail(query, cluster);
   } else {
@@ -133,11 +135,17 @@ async function followSelection() {
         showSelection(query);
       }
       if (isFinal(query)) {
+        // A final report is readable without a quorum, and its annotations are not.
+        const annotated = { ...query, ...(await fetchJson(`${getQueryPath(id)}/annotations`).catch(() => ({}))) };
+        if (selection === selectionCount) {
+          renderDetail(annotated, cluster);
+          showSharing(annotated);
+        }
         return;
       }
     } catch (error) {
       if (!isTransient(error) && selection === selectionCount) {
-        showSelection(null, error.status === 404 ? `Query ${id} does not exist, has expired, or belongs to another user.` : error.message);
+        showSelection(null, error.status === 404 ? `Query ${id} does not exist, has expired, or belongs to another user who has not shared it, or needs grants that you lack.` : error.message);
         return;
       }
       await sleep(REFRESH_INTERVAL_MS);
@@ -151,6 +159,7 @@ document.querySelectorAll("nav button").forEach((button) =>
 );
 initializeEditor(selectQuery);
 initializeTables();
+initializeSharing();
 addEventListener("pointerdown", () => (isPointerDown = true));
 ["pointerup", "pointercancel", "contextmenu", "blur"].forEach((type) => addEventListener(type, () => (isPointerDown = false)));
 addEventListener("hashchange", followSelection);

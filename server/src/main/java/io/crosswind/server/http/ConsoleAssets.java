@@ -22,6 +22,7 @@ final class ConsoleAssets {
                   "editor.js",
                   "map.js",
                   "result.js",
+                  "sharing.js",
                   "tables.js"));
 
   private ConsoleAssets() {}

@@ -166,6 +166,9 @@ public final class HttpServer implements AutoCloseable {
     routes.head("/v1/queries/{id}", queries::getQuery);
     routes.head("/v1/queries/{id}/results", queries::getResults);
     routes.delete("/v1/queries/{id}", queries::cancelQuery);
+    routes.get("/v1/queries/{id}/annotations", queries::getAnnotations);
+    routes.put("/v1/queries/{id}/share", context -> queries.shareQuery(context, true));
+    routes.delete("/v1/queries/{id}/share", context -> queries.shareQuery(context, false));
   }
 
   private static void reportHealth(

@@ -133,6 +133,15 @@ final class QueryEndpoints {
     context.json(formatReport(context, getReport(context, 0)));
   }
 
+  void getAnnotations(Context context) {
+    context.json(ApiJson.formatAnnotations(dispatcher.readAnnotations(getReport(context, 0))));
+  }
+
+  void shareQuery(Context context, boolean isShared) {
+    dispatcher.shareQuery(RequestGuard.getClient(context), getReport(context, 0), isShared);
+    getAnnotations(context);
+  }
+
   private boolean canSeeHiddenRows(Context context, QueryAccess access) {
     User user = accessControl.getUser(RequestGuard.getClient(context));
     return access.hasPolicies() ? user.isAdmin() : user.canReadAllTables();

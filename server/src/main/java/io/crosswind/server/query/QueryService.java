@@ -48,4 +48,10 @@ public interface QueryService {
 
   /** Returns why this node cannot accept queries now; empty if it can. */
   Optional<String> findUnavailabilityReason();
+
+  /** Blocks. Asks the log's leader. */
+  QueryAnnotations readAnnotations(String id);
+
+  /** Blocks until the log has the change. */
+  void shareQuery(String id, boolean isShared);
 }

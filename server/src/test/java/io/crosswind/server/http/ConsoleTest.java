@@ -197,6 +197,37 @@ class ConsoleTest {
   }
 
   @Test
+  void sharesQueryWithUserWhoHasItsGrants() {
+    openPage("root", 1, "");
+    runSql("SELECT 'for colleagues' FROM customers LIMIT 1");
+    waitForText("share", "Share");
+    clickElement("share");
+    waitForText("share-status", "#" + getSelectedId());
+
+    openPage("analyst", 0, getSelectedId());
+
+    waitForText("result", "for colleagues");
+    waitForText("share", "Stop sharing");
+    clickElement("share");
+    waitForText("share-status", "only its owner");
+  }
+
+  @Test
+  void namesTheLinkToTheResultsSecondNode() {
+    Object verdict =
+        browser.executeScript(
+            """
+            const stage = { id: 1, site: "db", node: "n0", inputs: [], is_in_final_plan: true, start_ms: 10, queue_ms: 0, source_ms: 90, network_ms: 0, actual_ms: 90 };
+            const query = { id: "q", node: "n0", result_nodes: ["n0", "n1"], state: "succeeded", elapsed_ms: 1000, stages: [stage], switches: [] };
+            return import("/console/detail.js").then(({ renderDetail }) => {
+              renderDetail(query, { nodes: [{ id: "n0", region: "eu" }, { id: "n1", region: "us" }], servers: [], links: [] });
+              return document.getElementById("verdict").textContent;
+            });
+            """);
+    assertThat(verdict).asString().contains("mostly on the link from n0 to n1, between eu and us");
+  }
+
+  @Test
   void showsLineColumnAndDetailOfError() {
     runSql("\n-- note\nSELECT id,\n  name,, tier\nFROM customers");
     waitForText("run-status", "Line 4, column 8: syntax error");
@@ -311,13 +342,15 @@ class ConsoleTest {
         browser.executeScript(
             """
             const stage = { id: 1, site: "db", node: "n1", inputs: [], is_in_final_plan: true, start_ms: 900, queue_ms: 0, source_ms: 100, network_ms: 0, actual_ms: 100 };
-            const query = { id: "q", node: "n0", attempt: 2, state: "succeeded", elapsed_ms: 1000, stages: [stage], switches: [] };
+            const query = { id: "q", node: "n0", attempt: 2, earlier_nodes: ["n7"], state: "succeeded", elapsed_ms: 1000, stages: [stage], switches: [] };
             return import("/console/detail.js").then(({ renderDetail }) => {
               renderDetail(query, { nodes: [], servers: [], links: [] });
               return document.getElementById("verdict").textContent;
             });
             """);
-    assertThat(verdict).asString().startsWith("90% of the time: earlier attempts");
+    assertThat(verdict)
+        .asString()
+        .startsWith("90% of the time: earlier attempts, which a failure ended, mostly on n7");
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.crosswind.server.cluster.raft.ReplicatedState;
 import io.crosswind.server.cluster.view.ViewTable;
 import io.crosswind.server.cluster.view.ViewTransaction;
 import io.crosswind.server.exchange.RecordCodec;
+import io.crosswind.server.query.QueryAnnotations;
 import io.crosswind.server.query.QueryReport;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -38,7 +39,8 @@ public final class ClusterState implements ReplicatedState {
       int queryCount,
       @Nullable ViewTable views,
       List<ViewOutcome> viewOutcomes,
-      List<UploadTable.Upload> uploads) {}
+      List<UploadTable.Upload> uploads,
+      List<AnnotationTable.Annotation> annotations) {}
 
   private record ViewOutcome(long transactionId, Command.Outcome outcome) {}
 
@@ -47,6 +49,7 @@ public final class ClusterState implements ReplicatedState {
   private final Runnable onChange;
   private final SequencedMap<Long, ViewOutcome> viewOutcomes = new LinkedHashMap<>();
   private final FinishedQueryBuffer finishedQueries = new FinishedQueryBuffer();
+  private final AnnotationTable annotations = new AnnotationTable();
   private final UploadTable uploads = new UploadTable();
   private volatile long clockMillis;
 
@@ -123,6 +126,14 @@ public final class ClusterState implements ReplicatedState {
     return queries.findQuery(id);
   }
 
+  synchronized QueryAnnotations readAnnotations(String id) {
+    AnnotationTable.Annotation annotation = annotations.getAnnotation(id);
+    return new QueryAnnotations(
+        annotation.isShared(),
+        annotation.earlierNodes(),
+        queries.findQuery(id).map(query -> query.summary().resultNodes()).orElse(List.of()));
+  }
+
   synchronized List<LoggedQuery> listUnfinishedQueries() {
     return queries.listUnfinishedQueries();
   }
@@ -191,6 +202,7 @@ public final class ClusterState implements ReplicatedState {
       case Command.MarkFinishing mark -> Command.Result.of(markFinishing(mark));
       case Command.Cancel cancel -> Command.Result.of(cancelQuery(cancel.finish()));
       case Command.AppendStatistics statistics -> Command.Result.of(appendStatistics(statistics));
+      case Command.Share share -> Command.Result.of(shareQuery(share));
       case Command.Claim claim -> Command.Result.of(claimQuery(claim));
       case Command.AdvanceClock advance -> Command.Result.of(advanceClock(advance));
       case Command.AssignGateways assign -> Command.Result.of(assignGateways(assign.table()));
@@ -219,7 +231,8 @@ public final class ClusterState implements ReplicatedState {
             queries.countQueries(),
             views,
             List.copyOf(viewOutcomes.values()),
-            uploads.listUploads());
+            uploads.listUploads(),
+            annotations.listAnnotations());
     QueryTable.Capture capture = queries.captureQueries();
     return new SnapshotWriter() {
       @Override
@@ -246,6 +259,7 @@ public final class ClusterState implements ReplicatedState {
     gateways = header.gateways();
     views = Objects.requireNonNullElse(header.views(), ViewTable.EMPTY);
     header.uploads().forEach(uploads::putUpload);
+    header.annotations().forEach(annotations::putAnnotation);
     header.viewOutcomes().forEach(outcome -> viewOutcomes.put(outcome.transactionId(), outcome));
     for (int index = 0; index < header.queryCount(); index++) {
       queries.putQuery(readRecord(input, LoggedQuery.class));
@@ -263,6 +277,7 @@ public final class ClusterState implements ReplicatedState {
     finishedQueries.interruptRun();
     viewOutcomes.clear();
     uploads.clear();
+    annotations.retainQueries(_ -> false);
     clockChangeNanos = System.nanoTime();
     clockMillis = 0;
     views = ViewTable.EMPTY;
@@ -379,11 +394,20 @@ public final class ClusterState implements ReplicatedState {
     return true;
   }
 
+  private boolean shareQuery(Command.Share share) {
+    boolean exists = queries.containsQuery(share.id());
+    if (exists) {
+      annotations.setShared(share.id(), share.isShared());
+    }
+    return exists;
+  }
+
   private boolean claimQuery(Command.Claim claim) {
     LoggedQuery saved = queries.findQuery(claim.id()).orElse(null);
     if (saved == null || saved.isFinished() || claim.attempt() != saved.getReport().attempt() + 1) {
       return false;
     }
+    annotations.addEarlierNode(claim.id(), saved.getReport().node());
     storeQuery(
         saved.summary().isFinishing()
             ? saved.withUnknownOutcome(clockMillis)
@@ -399,6 +423,7 @@ public final class ClusterState implements ReplicatedState {
         .listPendingStatistics(clockMillis - STATISTICS_TIMEOUT.toMillis())
         .forEach(query -> storeQuery(query.dropPendingStatistics()));
     queries.removeFinishedBefore(clockMillis - advance.retentionMillis());
+    annotations.retainQueries(queries::containsQuery);
     return true;
   }
 

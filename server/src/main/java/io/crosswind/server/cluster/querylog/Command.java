@@ -108,6 +108,9 @@ public sealed interface Command {
   record AppendStatistics(String id, int attempt, long sourceMs, byte[] compressedStages)
       implements Command {}
 
+  /** Starts or ends the sharing of a query. It is rejected if the query has expired. */
+  record Share(String id, boolean isShared) implements Command {}
+
   enum Outcome {
     ACCEPTED,
     REJECTED,

@@ -9,6 +9,7 @@ import io.crosswind.server.cluster.membership.NodeStatus;
 import io.crosswind.server.cluster.raft.RaftVoter;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.exchange.RecordCodec;
+import io.crosswind.server.query.QueryAnnotations;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,9 @@ public final class LogService {
 
   /** The response is a number of milliseconds. */
   record ReadAge(String id) {}
+
+  /** The response is a {@link QueryAnnotations}. */
+  record ReadAnnotations(String id) {}
 
   record Queries(List<SavedQuery> queries) {}
 
@@ -61,6 +65,7 @@ public final class LogService {
                 .findAge(read.id())
                 .orElseThrow(() -> createRefusal("it no longer has query " + read.id()))
                 .toMillis());
+    exchange.registerCallHandler(ReadAnnotations.class, (_, read) -> readAnnotations(read.id()));
     exchange.registerCallHandler(Find.class, (_, find) -> findQuery(find.id()));
     exchange.registerCallHandler(ListRecent.class, (_, list) -> listReports(list));
   }
@@ -100,6 +105,13 @@ public final class LogService {
           .forEach(_ -> saveListener.accept(sender));
     }
     return commitCommand(commit.command());
+  }
+
+  private QueryAnnotations readAnnotations(String id) {
+    if (!isLeadershipCurrent()) {
+      commitCommand(Command.Barrier.create());
+    }
+    return state.readAnnotations(id);
   }
 
   private Queries findQuery(String id) {

@@ -1,5 +1,6 @@
 package io.crosswind.server.cluster.querylog;
 
+import io.crosswind.server.query.QueryAnnotations;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.ResultPage;
 import java.time.Duration;
@@ -103,4 +104,10 @@ public interface QueryLog {
    * listener must eventually call {@link #finishQuery}.
    */
   void onTakeover(Consumer<SavedQuery> listener);
+
+  /** Blocks. Asks the log's leader. */
+  QueryAnnotations readAnnotations(String id);
+
+  /** Blocks until the log has the change. */
+  void shareQuery(String id, boolean isShared);
 }

@@ -16,6 +16,7 @@ import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.query.QueryAnnotations;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryState;
 import io.crosswind.server.query.ResultPage;
@@ -265,6 +266,20 @@ public final class ReplicatedQueryLog implements QueryLog {
         QueryListing.class,
         CALL_TIMEOUT,
         createElectionWait());
+  }
+
+  @Override
+  public QueryAnnotations readAnnotations(String id) {
+    return callLeader(
+        new LogService.ReadAnnotations(id),
+        QueryAnnotations.class,
+        CALL_TIMEOUT,
+        createElectionWait());
+  }
+
+  @Override
+  public void shareQuery(String id, boolean isShared) {
+    var _ = commitOrRefuse(new Command.Share(id, isShared));
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.crosswind.server.cluster.querylog.SavedQuery;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.PinnedTable;
 import io.crosswind.server.query.ExplainOptions;
+import io.crosswind.server.query.QueryAnnotations;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.QueryService;
@@ -158,6 +159,16 @@ public final class Coordinator implements QueryService, AutoCloseable {
   public Optional<QueryReport> findReport(
       String id, long waitMillis, Predicate<String> isUserVisible) {
     return directory.findReport(id, waitMillis, isUserVisible);
+  }
+
+  @Override
+  public QueryAnnotations readAnnotations(String id) {
+    return services.queryLog().readAnnotations(id);
+  }
+
+  @Override
+  public void shareQuery(String id, boolean isShared) {
+    services.queryLog().shareQuery(id, isShared);
   }
 
   @Override

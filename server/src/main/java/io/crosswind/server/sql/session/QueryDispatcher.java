@@ -5,6 +5,7 @@ import com.google.common.base.Suppliers;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SessionSettings;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.StalenessDefaults;
@@ -14,6 +15,7 @@ import io.crosswind.server.migration.UnrecordedGrantCheck;
 import io.crosswind.server.query.AnalyzedQuery;
 import io.crosswind.server.query.ExplainOptions;
 import io.crosswind.server.query.QueryAccess;
+import io.crosswind.server.query.QueryAnnotations;
 import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryRequest;
@@ -137,7 +139,50 @@ public final class QueryDispatcher {
 
   /** Returns the report of a query that the client may see, after waiting for a final state. */
   public Optional<QueryReport> findReport(Client client, String id, long waitMillis) {
-    return queryService.findReport(id, waitMillis, accessControl.getUser(client)::canSeeQueriesOf);
+    User user = accessControl.getUser(client);
+    return queryService
+        .findReport(id, waitMillis, user::canSeeQueriesOf)
+        .or(() ->
+            queryService.readAnnotations(id).isShared()
+                ? queryService
+                    .findReport(id, waitMillis, _ -> true)
+                    .filter(report -> findMissingGrant(user, report).isEmpty())
+                : Optional.empty());
+  }
+
+  /** {@code report} must come from {@link #findReport}. */
+  public QueryAnnotations readAnnotations(QueryReport report) {
+    return queryService.readAnnotations(report.id());
+  }
+
+  /** {@code report} must come from {@link #findReport}. */
+  public void shareQuery(Client client, QueryReport report, boolean isShared) {
+    checkOwner(client, report, "share");
+    // A policy or a granted view may select rows by current_user.
+    if (isShared
+        && (report.access().hasHiddenRows()
+            || (report.access().equals(QueryAccess.UNKNOWN) && !report.snapshots().isEmpty()))) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "query %s cannot be shared, because its rows depend on a policy or a granted view; share its SQL instead"
+              .formatted(report.id()));
+    }
+    accessControl.recordEvent(
+        isShared ? "share" : "unshare", client, Map.of("query_id", report.id()));
+    queryService.shareQuery(report.id(), isShared);
+  }
+
+  private void checkOwner(Client client, QueryReport report, String action) {
+    if (!accessControl.getUser(client).canSeeQueriesOf(report.formatOwnerKey())) {
+      throw new QueryException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "only its owner or an administrator may %s query %s".formatted(action, report.id()));
+    }
+  }
+
+  private Optional<TableName> findMissingGrant(User user, QueryReport report) {
+    return user.findRevokedRelation(report.access())
+        .or(() -> requests.selectPolicies(user).findChangedTable(report.access()));
   }
 
   /** Returns the tables and views that the client may read, with their columns, as JSON. */
@@ -159,8 +204,7 @@ public final class QueryDispatcher {
   /** Throws SQLSTATE 42501 unless the client still has the grants that the query used. */
   public void checkResultGrants(Client client, QueryReport report) {
     User user = accessControl.getUser(client);
-    user.findRevokedRelation(report.access())
-        .or(() -> requests.selectPolicies(user).findChangedTable(report.access()))
+    findMissingGrant(user, report)
         .ifPresent(relation -> {
           throw accessControl.denyTable(client, relation, report.sql());
         });
@@ -182,6 +226,7 @@ public final class QueryDispatcher {
 
   /** {@code report} must come from {@link #findReport}. */
   public void cancelQuery(Client client, QueryReport report) {
+    checkOwner(client, report, "cancel");
     accessControl.recordEvent("cancel", client, Map.of("query_id", report.id()));
     queryService.cancelQuery(report.id());
   }

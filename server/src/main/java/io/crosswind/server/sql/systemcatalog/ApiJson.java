@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import io.crosswind.planner.error.QueryError;
+import io.crosswind.server.query.QueryAnnotations;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.SnapshotReport;
 import io.crosswind.server.telemetry.ClusterStatus;
@@ -82,6 +83,10 @@ public final class ApiJson {
     Optional.ofNullable(error.detail()).ifPresent(detail -> json.put("detail", detail));
     Optional.ofNullable(error.hint()).ifPresent(hint -> json.put("hint", hint));
     return error.position() > 0 ? json.put("position", error.position()) : json;
+  }
+
+  public static ObjectNode formatAnnotations(QueryAnnotations annotations) {
+    return MAPPER.valueToTree(annotations);
   }
 
   public static ObjectNode formatStatus(ClusterStatus status) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.cluster.raft.ReplicatedState;
+import io.crosswind.server.query.QueryAnnotations;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.QueryState;
 import java.io.ByteArrayInputStream;
@@ -121,6 +122,21 @@ class FinishingMarkTest {
     assertThat(state.getFinishedQueries().takeRuns().getFirst().queries())
         .extracting(FinishedQueryBuffer.FinishedQuery::logIndex)
         .containsExactly(2L);
+  }
+
+  @Test
+  void keepsAnnotationsUntilTheQueryExpires() throws IOException {
+    saveStreamedQuery(FinishingMark.ABSENT);
+
+    executeCommands(new Command.Share("q", true), new Command.Claim("q", 2, "n1", 8));
+    assertThat(state.readAnnotations("q"))
+        .isEqualTo(new QueryAnnotations(true, List.of("n0"), List.of()));
+
+    executeCommands(
+        Command.Finish.create(createReport("q", "n1", 2, QueryState.FAILED), List.of()),
+        new Command.AdvanceClock(9, 1));
+    assertThat(state.readAnnotations("q"))
+        .isEqualTo(new QueryAnnotations(false, List.of(), List.of()));
   }
 
   private static Command.Finish createFinish(QueryState finalState) {

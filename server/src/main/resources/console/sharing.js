@@ -1,0 +1,32 @@
+// The button that shares the selected query.
+
+import { fetchJson, getQueryPath } from "./api.js";
+import { updateContent } from "./dom.js";
+
+let shownQuery = null;
+
+/** Hides the button unless `query` has its annotations. */
+export function showSharing(query) {
+  shownQuery = query?.is_shared === undefined ? null : query;
+  document.getElementById("sharing").hidden = !shownQuery;
+  updateContent("share", query?.is_shared ? "Stop sharing" : "Share");
+  updateContent("share-status", query?.is_shared ? `Users with the same grants can open ${location.origin}/#${query.id}` : "");
+}
+
+async function toggleSharing() {
+  const query = shownQuery;
+  try {
+    const annotations = await fetchJson(`${getQueryPath(query.id)}/share`, { method: query.is_shared ? "DELETE" : "PUT" });
+    if (query === shownQuery) {
+      showSharing({ ...query, ...annotations });
+    }
+  } catch (error) {
+    if (query === shownQuery) {
+      updateContent("share-status", error.message);
+    }
+  }
+}
+
+export function initializeSharing() {
+  document.getElementById("share").addEventListener("click", toggleSharing);
+}
