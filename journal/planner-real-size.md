@@ -60,7 +60,27 @@ first loss isolates only after such a report. A heap that goes from below that m
 - Scans seemed to stop sharing through `ScanGroup.detachSlowScans`. But 22 chunks of a 20 GB table are too large for a group, so that scan never joined one.
 - Overlapping CPU with index reads hid the CPU of a million keys from the plan choice, and an export took 29 s. That time still counts as work.
 
+## The month join over 60 sources
+It ran on one node after its first table (10.3 s predicted), although a trial had found a plan of 4.9 s. Printing each candidate's objective showed three causes.
+
+| Cause | Change | Predicted, cumulative |
+|---|---|---|
+| The risk of an unseen loss, up to a round trip, was added up over 240 parallel flows: 14 s for the partitioned plan | The risks overlap, and end at one round trip | |
+| Work was priced at half a second for each second, and 60 sources have 100 s of it | Its price is at most twice the plan's duration | |
+| A trial had to gain 5% of an objective that was nearly all work | It must gain 5% of its own time | 3.8 s |
+
+They were changed together. With the same changes, a dimension join over 30 sources went from 86 to 74 s, and a join of five sources from 83 to 76 s. All 22 templates of that fleet
+are now predicted within 10% of their disks' time, except the month join, the export (35 s for 28), the two joins of 1.2 TB, and one day's join with an uncached dimension.
+
+The first version gave a day's join over 60 sources 201 stages and 58 ms of planning, to save 80 ms. A stage now costs 0.5 ms in the objective, and trials get 800 stages for each second of the plan.
+
+Two more defects showed in the rehearsal, which had 60 servers of 300,000 rows under five nodes and the simulated WAN, all on four cores:
+
+- A range of keys and a range of dates on one table counted as independent, although both columns are in storage order: 43,000 rows for 1.4 million, and 45 for 45,000. The smaller range now lies within the larger.
+- After one slow run, the next scan of 30 sources sent 8.8 million rows instead of their four groups. The statement with the aggregate had a measured time, and the one without it only its formula.
+  An aggregate that keeps under 1% of its rows, and costs the source less than sending them, is no longer a choice.
+
+That rehearsal shows plans and answers, but no times: each server's probes see the other 59 as load, so estimates of scans were off by up to 3.5 times either way.
+
 ## What remains
-- A month join over all 60 sources is a tie between the predicted range and the serial plan (scores 61.9 and 61.4), and the objective then prefers one node (10.7 s predicted) to partitions (5.8 s).
-  The prices that are summed over each transfer are the suspect; they were not examined.
 - One later export on the real sources kept the serial plan (12.7 s), for a reason that was not found. In another search the greedy choice was a full scan, and only a trial found the prediction.

@@ -69,8 +69,39 @@ No query beyond the limit took ten times as long. At this scale no race started 
 - A scan's surplus of rows was first taken to explain its time in proportion. Each chunk of a partial aggregate returns every group, so 300 chunks explained any time, and no race started.
 - Applying the remembered factor in `StageWork` would not reach the decisions: a reduction is chosen before an aggregate is fused into its statement and changes the shape.
 
-## Not built
+## Asking the source first
 
-- A join that the locality rewrite has pushed to one source is not a decision, so no rival takes it apart. Only its settings change.
-- The source is not asked for its plan first. That would save at most the wait of twice the estimate plus 0.5 s, and a rival that the source's plan already matches. It costs a round trip
-  and a second copy of the keys, and when the two planners disagree it does not tell which is right.
+A race starts at twice the estimate plus 0.5 s, and then runs the rival, so a statement of over 0.5 s misses the goal of twice its time plus 1 s. `PlanCheck` therefore runs `EXPLAIN` in the
+statement's snapshot before a search of at least 0.25 s and 20 round trips. The two planners may disagree without either being known to be right, but the errors are unequal: a needless bitmap
+scan reads each page once, and a needless sequential scan reads the whole table.
+
+| Option | Verdict |
+|---|---|
+| Hints on every long search, without asking | Not built. It would replace every ordered and index-only scan by a bitmap scan. |
+| `enable_seqscan = off` on a mismatch | Wrong. With `GROUP BY product_id, order_id`, PostgreSQL then read all of the index on `product_id`: 511 ms, against 140 for the scan. The racing form had the same defect. |
+| **Bitmap scans only** | 117 ms for that statement |
+
+The opposite mismatch, an index where the plan expects a scan, is left alone: the source usually knows an index that the catalog does not model. So are statements with over 128 kB of keys.
+
+## Taking a source's join apart
+
+Which joins a source runs is decided before the search, so the option is a second `LogicalQuery` without any, which shares the first one's estimator and keys. It is a rival in every race,
+and a candidate in a review once a joining statement has three times its rows. Trying it for every large result was wrong: the simulation does not know that two range reads share a disk.
+
+## Wrong distinct counts
+
+At scale 1, `FEWER_VALUES` exposed switches that made queries slower. 23 queries of a month or of whole tables, one run after each change, on four cores; they take 49 s with right statistics.
+
+| Change, cumulative | Total seconds | Source time abandoned | Over twice their time plus 1 s |
+|---|---|---|---|
+| None | 86 | 23% | 3 |
+| Surplus groups raise their key's distinct count; a race outlives the first partition that overran | 73 | 17% | 1 |
+| A switch prices the risk of one key for each row | 72 | 10% | 1 |
+| A review keeps the [first decisions](switch-losses.md#keeping-started-statements) | 68 | 12% | 1 |
+
+The remaining miss sends 770,000 keys where the statistics promise 1,800. The rows of that input are as expected, so nothing stops it. The gateway knows the number of distinct keys before it sends
+them; holding the statement on that number, and reporting it, was not built.
+
+## Lock waits
+
+A sample that finds a statement waiting for a lock counts like one that finds it waiting for the path, so it starts no race. It can still start a hedge on a replica.

@@ -10,8 +10,17 @@ In `differential --queries 60`, which forces switches, 20 of 302 switches were r
 
 `ExecutionProgress.restartsStatement` rejects any plan that cancels a statement and sends the same text to the same server, unless other keys halve its rows.
 A stage without inputs whose first report is still in transit now counts as running when the replanner asks which scans are about to end.
-That has a price. A scan of 55 ms whose rows need 1.5 s on a slow link is no longer replaced by a lookup of 30 keys, so that query takes 1.8 s instead of 0.7.
-Allowing an index lookup after a finished scan would recover it, but changes the documented limit.
+
+## Keeping started statements
+
+That rule had a price. A scan of 55 ms whose rows need 1.5 s on a slow link was no longer replaced by a lookup of 30 keys, so that query took 1.8 s instead of 0.7. The search had only
+two candidates, the running plan and the cheapest one from scratch, and the second was forbidden.
+
+| Option | Result |
+|---|---|
+| Allow an index lookup after a finished scan | Not built. It repeats finished work. |
+| Choose only the joins' sites anew (f0a9868a) | 0.27 s: a summary of the 30 keys filters the finished scan at its gateway. But a plan that had to keep an early aggregate could not drop a lookup of 970,000 keys, and took 19.6 s. |
+| **Keep the running plan's first decisions, as few as its statements need, found by bisection** | 0.27 s and 5.1 s |
 
 ## Cliffs
 
@@ -41,4 +50,5 @@ With the first, adaptive plans in the simulation took 819 s over four seeds, aga
 The simulations draw link jitter and the planner's ties from one generator, so one more probe can flip which copy a long query reads. On seed 1 that moves the static total
 between 211 and 267 s, and decides whether 500 queries contain one switch or none. The test for a switch therefore causes its own slowdown now.
 
-The paths from servers still return to their default, because their probes cannot refute a low rate.
+The probes of a path from a server may be unable to refute a low rate, and plans avoid that path, so holding the rate for ever could exclude a recovered replica. The rate of a saturated
+transfer therefore stays for 10 s more than it has lasted, unless a faster transfer refutes it. The filter alone then needs up to 34 s to return; an older test expected 10.

@@ -70,6 +70,11 @@ final class ColumnDistribution {
     return scale;
   }
 
+  /** The statistics of a wide column have no lists, and so locate no value. */
+  boolean listsMostValues() {
+    return bounds.size() >= 2 || histogramFraction < 0.5;
+  }
+
   double getNullFraction() {
     return nullFraction;
   }

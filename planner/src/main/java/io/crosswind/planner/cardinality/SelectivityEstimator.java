@@ -161,7 +161,10 @@ final class SelectivityEstimator {
     ColumnDistribution column = findDistribution(operand);
     ApproximateValue value = ConstantEvaluator.estimateValue(bound.right());
     boolean isInclusive = bound.comparator().getSymbol().endsWith("=");
-    if (column == null || value == null || value.scale() != column.getScale()) {
+    if (column == null
+        || !column.listsMostValues()
+        || value == null
+        || value.scale() != column.getScale()) {
       range.unknownUpper = isUpper ? bound.right() : range.unknownUpper;
       range.unknownLower = isUpper ? range.unknownLower : bound.right();
     } else if (isUpper) {

@@ -1,5 +1,7 @@
 package io.crosswind.planner.cost;
 
+import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.constant.ValueScale;
 import io.crosswind.planner.schema.ColumnStatistics;
 import io.crosswind.planner.schema.ValueType;
 import java.util.List;
@@ -119,7 +121,10 @@ public final class WorkFormulas {
 
   /** Returns the mean size of a value as text, from sampled values if the statistics have any. */
   public static double estimateTextWidth(ValueType type, @Nullable ColumnStatistics statistics) {
-    if (statistics != null) {
+    boolean isNarrowType =
+        Types.isInteger(type) || ValueScale.ofType(type.name()) == ValueScale.TIME;
+    if (statistics != null
+        && !(isNarrowType && statistics.averageWidthBytes() > MAX_LISTED_WIDTH_BYTES)) {
       List<String> samples =
           statistics.histogramBounds().isEmpty()
               ? statistics.mostCommonValues()

@@ -36,13 +36,16 @@ class SelectivityEstimatorTest {
               new Column("id", ValueType.of("bigint"), true),
               new Column("status", ValueType.of("text"), false),
               new Column("amount", ValueType.of("numeric(8,2)"), true),
-              new Column("placed_at", ValueType.of("timestamp without time zone"), true)),
+              new Column("placed_at", ValueType.of("timestamp without time zone"), true),
+              new Column("note", ValueType.of("text"), false)),
           List.of("id"),
           List.of(),
           true,
           100_000,
           1000,
           Map.of(
+              "note",
+              new ColumnStatistics(0, 100_000, 300, List.of(), List.of(), List.of(), 0),
               "status",
               new ColumnStatistics(
                   0.1, 4, 6, List.of("open", "on hold"), List.of(0.6, 0.2), List.of(), 0),
@@ -67,6 +70,13 @@ class SelectivityEstimatorTest {
     assertSelectivity(0.2, compare("amount", "=", new Constant("5", Types.NUMERIC)));
     assertSelectivity(1e-5, compare("id", "=", Constant.ofBigint(7)));
     assertSelectivity(0.1, new NullTest(column("status"), true));
+  }
+
+  @Test
+  void expectsRowsInARangeOfAColumnWithoutLists() {
+    assertThat(
+            estimateSelectivity(compare("note", ">=", text("a")), compare("note", "<", text("m"))))
+        .isGreaterThan(1e-3);
   }
 
   @Test
