@@ -14,6 +14,7 @@ import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.UserType;
 import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.KeyedLimiter;
 import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeConfig;
@@ -52,6 +53,7 @@ public final class CatalogService implements AutoCloseable {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration ENUM_REFRESH_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RESTORE_REFRESH_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_CONCURRENT_IMPORT_COUNT = 4;
   private static final int REBUILD_PAUSE_FACTOR = 4;
   private static final Duration MAX_REBUILD_PAUSE = Duration.ofSeconds(3);
   private static final Duration IDLE_TICK = Duration.ofSeconds(1);
@@ -66,7 +68,14 @@ public final class CatalogService implements AutoCloseable {
   private final SourceProbe sourceProbe;
   private final ProofChecker proofChecker;
   private final ReplicaInspector replicas;
-  private final ImportLimiter importLimiter = new ImportLimiter(IMPORT_STALL_TIMEOUT);
+
+  /**
+   * By address. An import costs a new backend about 0.1 s of CPU time, so those of hundreds of
+   * databases would make the server miss its heartbeats. See journal/scale-many-sources.md.
+   */
+  private final KeyedLimiter importLimiter =
+      new KeyedLimiter(MAX_CONCURRENT_IMPORT_COUNT, IMPORT_STALL_TIMEOUT);
+
   private final ConfigHistory configHistory = new ConfigHistory();
   private final Map<String, SourceState> states = new ConcurrentHashMap<>();
   private final Map<String, String> reportingNodes = new ConcurrentHashMap<>();

@@ -11,6 +11,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.estimation.TokenBucket;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.KeyedLimiter;
 import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.ServerConfig;
@@ -67,7 +68,7 @@ final class SourceWatcher implements AutoCloseable {
   private final BiFunction<PartitionDeclaration, SourceTable, Optional<PartitionCheck>>
       replicaChecker;
   private final Consumer<SourceState> publisher;
-  private final ImportLimiter limiter;
+  private final KeyedLimiter limiter;
   private final CancellationToken shutdown = new CancellationToken();
   private final CountDownLatch recovery = new CountDownLatch(1);
   private final Sleeper sleeper = new Sleeper();
@@ -109,7 +110,7 @@ final class SourceWatcher implements AutoCloseable {
       Supplier<Optional<SourceSchema>> replicaImporter,
       BiFunction<PartitionDeclaration, SourceTable, Optional<PartitionCheck>> replicaChecker,
       Consumer<SourceState> publisher,
-      ImportLimiter limiter) {
+      KeyedLimiter limiter) {
     this.limiter = limiter;
     this.source = source;
     this.gateway = gateway;
@@ -242,14 +243,12 @@ final class SourceWatcher implements AutoCloseable {
   }
 
   private void updateSchema(boolean triesReplicas) {
-    // A source that fails must not keep the other databases of its address waiting for each retry.
-    boolean isRoutinePoll = digest != null && !triesReplicas;
-    if (error != null
-        || isRoutinePoll
+    // The retries of an unreachable source must not delay the other databases of its address.
+    if ((error != null && gateway.findSession(source).isEmpty())
         || config.get().countServersAtEndpoint(source) <= ConnectionBudget.MANY_SESSION_COUNT) {
       readChanges(triesReplicas);
     } else {
-      limiter.runImport(
+      limiter.runAction(
           config.get().findServer(source).map(ServerConfig::formatEndpoint).orElse(""),
           () -> readChanges(triesReplicas));
     }

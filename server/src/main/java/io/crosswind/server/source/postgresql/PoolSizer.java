@@ -15,6 +15,7 @@ import io.crosswind.server.source.SourceErrors;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,6 +79,8 @@ final class PoolSizer {
   private long peakNanos = System.nanoTime();
   private long lastQueryNanos = System.nanoTime();
   private long lastRotationNanos = System.nanoTime() - ROTATION_RETENTION_NANOS;
+  private @Nullable ConnectionBudget fullDemandBudget;
+  private int fullDemandTargetCount;
   private boolean needsSecondControl;
   private String lastWarning = "";
 
@@ -166,12 +169,13 @@ final class PoolSizer {
 
   /** Returns the workers that the session would borrow in addition, if it had the demand. */
   synchronized int getBorrowableCount() {
-    return isFrozen
-        ? 0
-        : Math.max(
-            0,
-            computeTargetCount(budget.withOwnState(budget.settings(), MAX_DEMAND_COUNT))
-                - connectionLimit);
+    ConnectionBudget full = budget.withOwnState(budget.settings(), MAX_DEMAND_COUNT);
+    // A target visits every claim. Without a standby gateway, it depends only on the budget.
+    if (!full.equals(fullDemandBudget) || full.getStandbyCount() > 0) {
+      fullDemandBudget = full;
+      fullDemandTargetCount = computeTargetCount(full);
+    }
+    return isFrozen ? 0 : Math.max(0, fullDemandTargetCount - connectionLimit);
   }
 
   /** See {@link io.crosswind.server.source.ServerSession#shrinkConnectionLimit}. */

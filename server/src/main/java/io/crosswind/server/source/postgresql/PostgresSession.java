@@ -13,6 +13,7 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolFactory;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.KeyedLimiter;
 import io.crosswind.server.config.ServerConfig;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
@@ -61,6 +62,12 @@ final class PostgresSession implements ServerSession {
 
   private static final int MAX_SHARING_BYTE_COUNT = 16 * 1024;
 
+  /**
+   * By address. A session's first read of definitions plans its statement. One query causes that in
+   * all databases of a server, whose heartbeats would then time out.
+   */
+  private static final KeyedLimiter FIRST_READS = new KeyedLimiter(16, Connector.ANSWER_TIMEOUT);
+
   private final ServerConfig server;
   private final Connector connector;
   private final LoginVerifier loginVerifier;
@@ -85,6 +92,7 @@ final class PostgresSession implements ServerSession {
       Caffeine.newBuilder().maximumSize(1_000).expireAfterWrite(Duration.ofMinutes(10)).build();
 
   private volatile double roundTripSeconds;
+  private volatile boolean hasReadDefinitions;
 
   private PostgresSession(
       ServerConfig server,
@@ -295,6 +303,16 @@ final class PostgresSession implements ServerSession {
   @Override
   public List<Long> readDefinitionHashes(List<TableVersion> tables) {
     List<Long> hashes = new ArrayList<>();
+    if (!hasManySessions || hasReadDefinitions || tables.isEmpty()) {
+      collectHashes(tables, hashes);
+    } else {
+      FIRST_READS.runAction(server.formatEndpoint(), () -> collectHashes(tables, hashes));
+      hasReadDefinitions = true;
+    }
+    return hashes;
+  }
+
+  private void collectHashes(List<TableVersion> tables, List<Long> hashes) {
     executeOnControl(
         tables.stream()
             .map(table ->
@@ -305,7 +323,6 @@ final class PostgresSession implements ServerSession {
                     }))
             .toList(),
         sessionToken);
-    return hashes;
   }
 
   @Override
