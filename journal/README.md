@@ -85,6 +85,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Merging the scans of one dashboard](source-merged-scans.md)
 - [Fewer bytes between a gateway and a distant server](source-packed-keys.md)
 - [Results from distant servers](source-packed-rows.md)
+- [Packing with less CPU, and splitting by the measured window](source-windows.md)
+- [Reading dense keys as ranges](source-dense-keys.md)
 - [Slots, and several statements on one connection](source-pipelining.md)
 - [One scan schedule for each server](source-scan-schedule.md)
 - [Which server a connection has reached](source-server-instance.md)

@@ -21,6 +21,9 @@ public record StatementParts(double roundTripSeconds, double windowByteCount) {
   /** The least text for which a scan takes another connection, and another core of its server. */
   private static final double PAGE_PART_BYTE_COUNT = 200_000;
 
+  /** The text that a server packs as one batch, which takes it less CPU than several. */
+  private static final double MAX_PAGE_PART_BYTE_COUNT = 1_500_000;
+
   /** The rate of a path on which parts are needed. */
   private static final double CONGESTED_BYTES_PER_SECOND = 5e5;
 
@@ -52,7 +55,9 @@ public record StatementParts(double roundTripSeconds, double windowByteCount) {
   /** Returns the parts of a scan that each read a share of its pages, and get all its inputs. */
   public int countPageParts(double inputByteCount, double byteCount, List<ValueType> types) {
     return Math.min(
-        countRowParts(inputByteCount, byteCount, types, 0),
+        Math.max(
+            countRowParts(inputByteCount, byteCount, types, 0),
+            limitPartCount(Math.ceil(byteCount / MAX_PAGE_PART_BYTE_COUNT))),
         (int) Math.max(1, byteCount / PAGE_PART_BYTE_COUNT));
   }
 

@@ -2,6 +2,7 @@ package io.crosswind.planner.dataflow;
 
 import static java.util.Comparator.comparingDouble;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import io.crosswind.planner.algebra.Relation;
@@ -20,9 +21,13 @@ import io.crosswind.planner.dialect.Dialect;
 import io.crosswind.planner.plan.DenseKeyRead;
 import io.crosswind.planner.plan.KeyedScan;
 import io.crosswind.planner.plan.PageReads.IndexUse;
+import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.ColumnStatistics;
+import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableTraits;
+import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.schema.VectorType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +38,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a statement's largest lookup of integer keys in an indexed column, and prints its {@link
+ * Finds a statement's largest lookup of numbered keys in an indexed column, and prints its {@link
  * DenseKeyRead}.
  */
 final class DenseKeyPrinter {
@@ -53,6 +58,8 @@ final class DenseKeyPrinter {
 
   /** Any range of this span is assumed to contain the column's most common value. */
   private static final double HOT_KEY_SPAN = 1_000;
+
+  private static final CharMatcher NON_DIGIT = CharMatcher.inRange('0', '9').negate();
 
   /** No SQL text can contain it. */
   private static final String SEPARATOR = "\0";
@@ -93,10 +100,10 @@ final class DenseKeyPrinter {
                   && match.isAny()
                   && match.left() instanceof Variable column
                   && filter.columns().contains(column)
-                  && Types.isInteger(column.type())
                   && match.array() instanceof InputArray keys
                   && columnCounts.get(keys.inputIndex()) == 1
-                  && Types.isInteger(inputs.get(keys.inputIndex()).columns().getFirst().type())) {
+                  && hasNumberedValues(
+                      column.type(), inputs.get(keys.inputIndex()).columns().getFirst().type())) {
                 printers.add(new DenseKeyPrinter(relation, columnCounts, filter, match));
               }
             }
@@ -105,6 +112,14 @@ final class DenseKeyPrinter {
     return printers.stream()
         .max(comparingDouble(each -> inputs.get(each.inputIndex).countRows()))
         .orElse(null);
+  }
+
+  private static boolean hasNumberedValues(ValueType columnType, ValueType keyType) {
+    VectorType type = VectorType.of(columnType);
+    return (type == VectorType.INTEGER || type == VectorType.TEXT)
+        && type == VectorType.of(keyType)
+        && columnType.collation() == null
+        && keyType.collation() == null;
   }
 
   /** The source may evaluate the other conditions on any row of the range, so none may fail. */
@@ -132,10 +147,18 @@ final class DenseKeyPrinter {
    * @param printer prints a relation as {@code sql} was printed
    */
   @Nullable DenseKeyRead printRead(
-      Dialect dialect, String sql, List<SourceTable> tables, Function<Relation, String> printer) {
+      Dialect dialect,
+      Catalog catalog,
+      String sql,
+      List<SourceTable> tables,
+      Function<Relation, String> printer) {
     String columnName = getScan().columnNames().get(getScan().columns().indexOf(match.left()));
     double maxSpanPerKey =
-        tables.size() == 1 ? computeMaxSpanPerKey(tables.getFirst(), columnName) : 0;
+        tables.size() == 1
+                && (Types.isInteger(match.left().type())
+                    || sortsDigitsInOrder(catalog, tables.getFirst(), columnName))
+            ? computeMaxSpanPerKey(tables.getFirst(), columnName)
+            : 0;
     if (maxSpanPerKey < 1) {
       return null;
     }
@@ -174,8 +197,20 @@ final class DenseKeyPrinter {
         .splitToList(printer.apply(Relations.replace(relation, filter, markedFilter)));
   }
 
+  /**
+   * A range of text has all its keys only if the source's collation sorts equally long numbers in
+   * ascending order. Every locale does, but custom ICU rules need not.
+   */
+  private static boolean sortsDigitsInOrder(Catalog catalog, SourceTable table, String columnName) {
+    SourceProfile profile = catalog.sources().get(table.source());
+    return profile != null
+        && profile.hasLogicalLocale()
+        && catalog.locale().icuRules() == null
+        && !table.mapping().expressions().containsKey(columnName);
+  }
+
   /** Returns 0 unless {@code table} is stored in PostgreSQL, with an index on the plain column. */
-  private static double computeMaxSpanPerKey(SourceTable table, String columnName) {
+  private double computeMaxSpanPerKey(SourceTable table, String columnName) {
     TableTraits traits = table.traits();
     ColumnStatistics statistics = table.columnStatistics().get(columnName);
     if (statistics == null
@@ -188,8 +223,15 @@ final class DenseKeyPrinter {
             .noneMatch(index -> index.columns().getFirst().equals(columnName))) {
       return 0;
     }
+    // Text of several lengths is not sorted by its numbers.
+    boolean isText = !Types.isInteger(match.left().type());
+    if (isText
+        && statistics.histogramBounds().stream().map(String::length).distinct().count() > 1) {
+      return 0;
+    }
     List<Long> bounds =
         statistics.histogramBounds().stream()
+            .map(bound -> isText ? bound.substring(NON_DIGIT.lastIndexIn(bound) + 1) : bound)
             .map(Longs::tryParse)
             .filter(Objects::nonNull)
             .toList();

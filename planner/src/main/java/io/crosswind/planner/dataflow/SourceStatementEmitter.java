@@ -126,6 +126,7 @@ final class SourceStatementEmitter {
             statement.withDenseKeyRead(
                 denseKeys.printRead(
                     dialect,
+                    stageWork.catalog,
                     sql,
                     stageWork.listTables(denseKeys.getScan(), source),
                     marked ->

@@ -40,7 +40,7 @@ final class StageWork {
 
   final QueryCorrections corrections;
 
-  private final Catalog catalog;
+  final Catalog catalog;
   private final CostModel costModel;
   private final IdentityHashMap<Scan, ListMultimap<String, SourceTable>> tablesByScan =
       new IdentityHashMap<>();

@@ -29,18 +29,21 @@ final class PackedText {
     return "convert_to(%s::text, 'UTF8')".formatted(arraySql);
   }
 
-  /** Like {@link #formatPlainEncoder}, with SQL of about 1 kB that codes the values if it can. */
+  /**
+   * Like {@link #formatPlainEncoder}, with SQL of about 1 kB that codes the values if it can.
+   * Trimming bytes takes a third of the time of trimming text.
+   */
   static String formatEncoder(String arraySql) {
     return ("(SELECT CASE WHEN f OR length(%1$s[1]) - length(p) BETWEEN 4 AND 17 THEN"
             + " (SELECT convert_to((e || CASE WHEN f THEN d ELSE ARRAY[p] END)::text, 'UTF8')"
             + " || CASE WHEN f THEN decode('0001', 'hex') || %6$s ELSE decode('0000', 'hex') || %2$s END"
             + " FROM (SELECT array_agg(k) k, array_agg(v) FILTER (WHERE k IS NULL) e"
             + " FROM (SELECT v, CASE WHEN f THEN array_position(d, v)"
-            + " WHEN octet_length(v) - octet_length(p) BETWEEN 2 AND 17 AND rtrim(v, '0123456789') = p"
-            + " THEN ('1' || substr(v, length(p) + 1))::int8 END k"
+            + " WHEN octet_length(v) - octet_length(p) BETWEEN 2 AND 17 AND rtrim(textsend(v), '0123456789') = b"
+            + " THEN ('1' || right(v, octet_length(v) - octet_length(p)))::int8 END k"
             + " FROM (SELECT unnest(%1$s) v) u OFFSET 0) u) u) ELSE %3$s END"
-            + " FROM (SELECT d, cardinality(d) <= %4$d f, rtrim(%1$s[1], '0123456789') p"
-            + " FROM (SELECT ARRAY(SELECT DISTINCT unnest(%1$s[:%5$d])) d OFFSET 0) u OFFSET 0) u)")
+            + " FROM (SELECT d, cardinality(d) <= %4$d f, p, textsend(p) b"
+            + " FROM (SELECT ARRAY(SELECT DISTINCT unnest(%1$s[:%5$d])) d, rtrim(%1$s[1], '0123456789') p OFFSET 0) u OFFSET 0) u)")
         .formatted(
             arraySql,
             Nibbles.formatIntegerEncoder("k"),

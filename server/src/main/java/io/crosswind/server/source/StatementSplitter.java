@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  *
  * <p>An idle TCP connection restarts from a window of ten segments and doubles it each round trip,
  * and after a loss it halves it. Crosswind cannot choose a source's congestion control, but it can
- * use several windows at once. See journal/source-splitting.md.
+ * use several windows at once. See journal/source-splitting.md and journal/source-windows.md.
  */
 final class StatementSplitter {
 

@@ -21,12 +21,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class DenseKeysTest {
-  private static final String PREFIX_SQL = "SELECT k FROM t WHERE (";
-  private static final String MATCH_SQL = "(k = ANY ($1::bigint[]))";
-  private static final String SUFFIX_SQL = ") ORDER BY k";
 
   private static TestPostgres server;
 
@@ -40,7 +38,10 @@ class DenseKeysTest {
           UNION ALL SELECT '-9223372036854775808'::int8 + generate_series(0, 999)
           UNION ALL SELECT 9223372036854775807 - generate_series(0, 999)
           UNION ALL SELECT NULL;
-        CREATE INDEX ON t (k); ANALYZE t
+        CREATE INDEX ON t (k); ANALYZE t;
+        CREATE TABLE texts AS SELECT (prefix || lpad(n::text, 4, '0') || suffix)::varchar COLLATE "und-x-icu" k
+          FROM generate_series(0, 1500) n, unnest('{a-,A-,a,a-0,é,it''s,""}'::text[]) prefix, unnest('{"",0,x," "}'::text[]) suffix
+          UNION ALL SELECT 'a-0' || n || 'x' FROM generate_series(10, 99) n
         """);
   }
 
@@ -78,18 +79,39 @@ class DenseKeysTest {
   /** Each set also gets a NULL. */
   @ParameterizedTest(name = "{0}")
   @MethodSource("listKeySets")
-  void returnsTheRowsOfTheKeys(String name, LongStream keyStream, int remainingKeyCount) {
+  void returnsTheRowsOfTheKeys(String unusedName, LongStream keyStream, int remainingKeyCount) {
     List<Long> keys = keyStream.boxed().toList().reversed();
+    assertRows("t", "bigint", keys.stream().map(String::valueOf).toList(), remainingKeyCount);
+  }
+
+  /** The collation sorts texts of other patterns, among them a key, between the keys of a range. */
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '`',
+      value = {"a-, 2", "it's, 2", "``, 2", "é, 503"})
+  void returnsTheRowsOfNumberedTexts(String prefix, int remainingKeyCount) {
+    List<String> keys = new ArrayList<>(List.of("A-0007", "a-0008x"));
+    createKeys(3, 2, 500).forEach(number -> keys.add("%s%04d".formatted(prefix, number)));
+
+    assertRows("texts", "text", keys, remainingKeyCount);
+  }
+
+  private static void assertRows(
+      String table, String type, List<String> keys, int remainingKeyCount) {
+    String prefixSql = "SELECT k FROM %s WHERE (".formatted(table);
+    String matchSql = "(k = ANY ($1::%s[]))".formatted(type);
     List<List<String>> rows = new ArrayList<>();
-    keys.forEach(key -> rows.add(List.of(key.toString())));
+    keys.forEach(key -> rows.add(List.of(key)));
     rows.add(Collections.singletonList(null));
     SourceStatement statement =
         new SourceStatement(
-                PREFIX_SQL + MATCH_SQL + SUFFIX_SQL,
+                prefixSql + matchSql + ")",
                 List.of(),
                 List.of(
                     new SourceStatement.Input(
-                        BatchBuilder.createBatches(1, rows), List.of(VectorType.INTEGER), true)),
+                        BatchBuilder.createBatches(1, rows),
+                        List.of(VectorType.ofName(type)),
+                        true)),
                 0,
                 SessionSettings.createDefault("UTC"),
                 "user",
@@ -97,20 +119,19 @@ class DenseKeysTest {
                 0,
                 0,
                 60_000)
-            .withDenseKeyRead(new DenseKeyRead(0, PREFIX_SQL, MATCH_SQL, "k", SUFFIX_SQL, 4));
+            .withDenseKeyRead(new DenseKeyRead(0, prefixSql, matchSql, "k", ")", 4));
 
     SourceStatement replaced = DenseKeys.replaceDenseKeys(statement);
 
     List<List<String>> remainingKeys = TestBatches.listRows(replaced.inputs().getFirst().batches());
-    assertThat(remainingKeys).as(name).hasSize(remainingKeyCount);
+    assertThat(remainingKeys).hasSize(remainingKeyCount);
     String array =
         remainingKeys.stream()
             .map(row -> String.valueOf(row.getFirst()))
             .collect(Collectors.joining(",", "{", "}"));
     try (PostgresConnection connection = server.openConnection("postgres")) {
       assertThat(TestBatches.listRows(connection.execute(replaced.sql(), array).batches()))
-          .isEqualTo(
-              keys.stream().distinct().sorted().map(key -> List.of(key.toString())).toList());
+          .containsExactlyInAnyOrderElementsOf(keys.stream().distinct().map(List::of).toList());
     }
   }
 

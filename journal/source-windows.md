@@ -1,0 +1,77 @@
+# Packing with less CPU, and splitting by the measured window
+
+## Problem
+
+With all nodes in one region, the slowest queries joined a month of rows. A log of every statement showed that they were bound by the sources' CPU even on undisturbed links:
+30,000 rows took the near source 15 to 40 ms, and a distant one 130 to 470 ms.
+
+1. Up to eight [row parts](source-packed-rows.md#splitting-by-rows) each repeated the read, to avoid a slow start that a server with BBR does not have.
+2. Each part was charged the whole statement's time, counted as long, and waited for a slot behind its siblings: 200 to 430 ms.
+3. Numbering and grouping the rows took as long as encoding two columns.
+4. A timestamp took 8 bytes, which was three quarters of many results.
+5. The cost model knew nothing of packing, and counted the expansion of keys as network time.
+
+Mean ms of 11 month queries of `logistics`, one at a time on one node, by the most row parts. Sources and node shared four cores of a busy machine; one run each.
+Congested means that two links have 15 Mbit/s, 0.5% loss and 25% more delay.
+
+| Row parts | BBR | BBR, congested | CUBIC | CUBIC, congested |
+|---|---|---|---|---|
+| 8, each charged in full | 949 | 1,217 | | |
+| 8 | 812 | 1,265 | 1,152 | 1,541 |
+| 3 | 743 | 1,395 | 1,180 | 1,560 |
+| 1 | 726 | 1,252 | 936 | 2,390 |
+
+No fixed number is right.
+
+## Parts
+
+| Way to tell the servers apart | Verdict |
+|---|---|
+| The pacing of a probe's padding | Rejected on paper: CUBIC under the `fq` scheduler paces too, and still restarts slow start. |
+| **The window that results have shown** | Chosen. The link model already had it, but from estimated bytes and parts. |
+
+A sample is now the bytes and the time of a statement's median connection. A result that arrives without a further round trip only raises the window. Once the window exceeds the initial one, a part may have twice its size, so that it can grow.
+Beside many statements a result says nothing about the bandwidth, but still about the window; without that, eight parts hid the evidence against themselves.
+
+Keys are now divided by ranges and not by hash, so that a part's keys stay dense and its pages its own.
+
+## Batches
+
+For 30,000 rows whose read takes 20 ms; medians in ms, on a busy machine:
+
+| Way to form batches | Added time | Verdict |
+|---|---|---|
+| Two window functions and a hash aggregate | 29 | Kept for large, wide or unknown results, now with one window function |
+| One window function | 23 | |
+| Group by `clock_timestamp()` | 10 | Rejected: a read that waits for its disk gets a batch for each row. |
+| **One aggregate, under a `LIMIT`** | About 4 | Chosen for up to 400,000 values of up to 256 bytes |
+
+A single batch that overflows returns no row, and the statement runs again in batches. The gateway remembers that for the same tables and column types for 10 minutes. A volatile statement never tries it.
+
+## Encodings
+
+| Column | Before | After |
+|---|---|---|
+| 30,000 ascending timestamps in whole seconds | 251 kB | 50 kB as differences, for about 15 ms more |
+| 30,000 texts with 8 values | 61 ms | 48 ms with plain codes instead of their XOR (a prototype) |
+| Testing that 50,000 texts end in digits | 42 ms | 12 ms with `rtrim` on bytes |
+
+Joining numbered texts into one string and checking that as a whole took 46 ms against 95, and was not built: it cannot code some values and leave others.
+
+## Result
+
+| The same 11 queries | BBR | BBR, congested | CUBIC | CUBIC, congested |
+|---|---|---|---|---|
+| Before (for CUBIC, with the parts already charged their share) | 949 | 1,217 | 1,152 | 1,541 |
+| Batches, encodings, key ranges and the cost of packing | 756 | 1,064 | 845 | 1,242 |
+| And the measured window | 701 | 932 | 832 | 1,210 |
+| And [dense keys](source-dense-keys.md) | 639 | 888 | | |
+
+The changes of the second row were not timed apart.
+
+## What bounds the median
+
+Undisturbed and warm, the median of 222 queries was 400 ms, with 12 ms of planning. A small statement takes its round trip and 4 to 10 ms, snapshot and checks included, and the median query has two dependent levels at the farthest source.
+Only fewer levels can lower it. Asking each source at once for the rows that match its own keys would save 60 ms a level with one source in each region, and nothing with several; it was not built.
+
+Receive windows for each region, and a second route from a source, were not built either. The remaining outliers of single statements are one to two round trips long, with BBR even without loss, which a hedge cannot shorten.
