@@ -2,18 +2,13 @@ package io.crosswind.server.cluster.querylog;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.Lists;
-import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.cluster.membership.GossipMembership;
 import io.crosswind.server.cluster.membership.NodeStatus;
 import io.crosswind.server.cluster.view.ViewTable;
-import io.crosswind.server.concurrent.CancellationToken;
-import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.config.NodeConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.query.QueryAnnotations;
@@ -25,7 +20,6 @@ import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Timer;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,48 +27,27 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link QueryLog} of any node: sends commands to the leader, and retries across elections. */
+/** The {@link QueryLog} of any node: turns each change into a command for the leader. */
 public final class ReplicatedQueryLog implements QueryLog {
   private static final Duration CALL_TIMEOUT = Duration.ofMillis(2_500);
   private static final Duration OVERDUE_CALL_TIMEOUT = Duration.ofSeconds(8);
-  private static final Duration LATE_ANSWER_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(15);
   private static final String TRANSACTION_RESOLUTION_UNKNOWN = "08007";
-  private static final Duration LEADER_CHECK_INTERVAL = Duration.ofMillis(250);
-
-  /** Applies once the leader misses a heartbeat, so that a call follows an election promptly. */
-  private static final Duration ELECTION_CHECK_INTERVAL = Duration.ofMillis(25);
-
-  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
-  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(100);
-
-  /** Long enough for a leader's failure to be detected and another to be elected. */
-  private static final Duration ELECTION_GRACE = Duration.ofSeconds(5);
-
-  /** SQL text at its limit of characters takes up to 4 MiB in UTF-8. */
-  private static final int MAX_COMMAND_BYTE_COUNT = 5 << 20;
-
-  /** With its headers, below the 64 KiB at which a message queues behind result transfers. */
-  private static final int MAX_PART_BYTE_COUNT = 60 << 10;
 
   private static final int MAX_OVERDUE_COMMAND_COUNT = 8;
   private static final Duration CACHE_RETENTION = Duration.ofMinutes(1);
   private static final int MAX_CACHED_CHARACTER_COUNT = 8 << 20;
   private static final int MIN_CACHED_QUERY_WEIGHT = 4 << 10;
 
-  private final Exchange exchange;
+  private final LeaderClient leader;
   private final GossipMembership membership;
   private final ClusterState localState;
   private final HandoverHistory handoverHistory;
-  private final CommandBatcher batcher =
-      new CommandBatcher(batch -> commitCommand(batch, CALL_TIMEOUT, this::createElectionWait));
+  private final CommandBatcher batcher;
   private final Timer saveTimer = Metrics.timer("crosswind.query_log.save");
   private final Map<String, CompletableFuture<SavedQuery>> unfinishedSaves =
       new ConcurrentHashMap<>();
@@ -91,14 +64,14 @@ public final class ReplicatedQueryLog implements QueryLog {
   private final Cache<String, Integer> takenAttempts =
       CacheBuilder.newBuilder().expireAfterWrite(Duration.ofDays(1)).maximumSize(100_000).build();
   private volatile @Nullable Consumer<SavedQuery> takeoverListener;
-  private volatile Set<String> activeVoters = Set.of();
-  private volatile long leaderSeenNanos;
   private final AtomicInteger overdueCommandCount = new AtomicInteger();
-  private volatile boolean isClosed;
 
   public ReplicatedQueryLog(
       Exchange exchange, GossipMembership membership, ClusterState localState) {
-    this.exchange = exchange;
+    leader = new LeaderClient(exchange, membership);
+    batcher =
+        new CommandBatcher(
+            batch -> leader.commitCommand(batch, CALL_TIMEOUT, leader::createElectionWait));
     this.membership = membership;
     this.localState = localState;
     handoverHistory = new HandoverHistory(exchange);
@@ -118,11 +91,11 @@ public final class ReplicatedQueryLog implements QueryLog {
     Timer.Sample sample = Timer.start();
     CompletableFuture<SavedQuery> save =
         batcher
-            .submitCommand(new Command.Save(query, getLocalIncarnation()))
+            .submitCommand(new Command.Save(query, leader.getLocalIncarnation()))
             .whenComplete((_, failure) -> {
               sample.stop(saveTimer);
               QueryError error = failure == null ? null : QueryError.fromThrowable(failure);
-              if (error != null && isRetryable(error)) {
+              if (error != null && LeaderClient.isRetryable(error)) {
                 abandonSave(query, error);
               }
             })
@@ -235,10 +208,14 @@ public final class ReplicatedQueryLog implements QueryLog {
 
   private Optional<SavedQuery> fetchQuery(String id) {
     if (!hasQuorum()) {
-      throw createQuorumRefusal();
+      throw leader.createQuorumRefusal();
     }
-    return callLeader(
-            new LogService.Find(id), LogService.Queries.class, CALL_TIMEOUT, createElectionWait())
+    return leader
+        .callLeader(
+            new LogService.Find(id),
+            LogService.Queries.class,
+            CALL_TIMEOUT,
+            leader.createElectionWait())
         .queries()
         .stream()
         .findFirst();
@@ -259,22 +236,22 @@ public final class ReplicatedQueryLog implements QueryLog {
   @Override
   public QueryListing listRecentReports(@Nullable String user, int maxCount) {
     if (!hasQuorum()) {
-      throw createQuorumRefusal();
+      throw leader.createQuorumRefusal();
     }
-    return callLeader(
+    return leader.callLeader(
         new LogService.ListRecent(user, maxCount),
         QueryListing.class,
         CALL_TIMEOUT,
-        createElectionWait());
+        leader.createElectionWait());
   }
 
   @Override
   public QueryAnnotations readAnnotations(String id) {
-    return callLeader(
+    return leader.callLeader(
         new LogService.ReadAnnotations(id),
         QueryAnnotations.class,
         CALL_TIMEOUT,
-        createElectionWait());
+        leader.createElectionWait());
   }
 
   @Override
@@ -327,65 +304,28 @@ public final class ReplicatedQueryLog implements QueryLog {
   }
 
   private long fetchLogAgeMillis(String id) {
-    return callLeader(new LogService.ReadAge(id), Long.class, CALL_TIMEOUT, createElectionWait());
+    return leader.callLeader(
+        new LogService.ReadAge(id), Long.class, CALL_TIMEOUT, leader.createElectionWait());
   }
 
   /** Called periodically, so that {@link #hasQuorum} knows when the leader was last seen. */
   public void observeLeader() {
-    membership
-        .findLeader()
-        .flatMap(membership::findStatus)
-        .ifPresent(leader -> {
-          leaderSeenNanos = System.nanoTime();
-          activeVoters = leader.role().activeVoters();
-        });
+    leader.observeLeader();
   }
 
-  /**
-   * Stays true during an election, while a majority of voters is alive, and while this node
-   * reconnects after a pause.
-   */
   @Override
   public boolean hasQuorum() {
-    observeLeader();
-    Set<String> voters = activeVoters;
-    boolean hasMajority = voters.stream().filter(membership::isAlive).count() > voters.size() / 2;
-    return !isClosed
-        && ((hasMajority && System.nanoTime() - leaderSeenNanos < ELECTION_GRACE.toNanos())
-            || (!voters.isEmpty() && membership.isResuming()));
+    return leader.hasQuorum();
   }
 
   @Override
   public boolean isQuorumDraining() {
-    Set<String> voters = activeVoters;
-    return voters.stream().anyMatch(membership::isDraining)
-        && voters.stream()
-                .filter(voter -> membership.isAlive(voter) && !membership.isDraining(voter))
-                .count()
-            <= voters.size() / 2;
+    return leader.isQuorumDraining();
   }
 
   @Override
   public String describeQuorum() {
-    List<String> voters = membership.listConfiguredVoters();
-    List<String> reachable = voters.stream().filter(membership::isAlive).toList();
-    String description = "voters: %s; reachable: %s".formatted(voters, reachable);
-    if (!membership.doesLogExist()) {
-      return description
-          + "; a new log needs every voter and every other node; missing: "
-          + membership.listMissingNodes();
-    }
-    List<String> incomplete =
-        reachable.stream()
-            .filter(node ->
-                membership
-                    .findStatus(node)
-                    .filter(status -> status.role().isLogComplete())
-                    .isEmpty())
-            .toList();
-    return incomplete.isEmpty()
-        ? description
-        : description + "; without a complete log: " + incomplete;
+    return leader.describeQuorum();
   }
 
   @Override
@@ -399,7 +339,7 @@ public final class ReplicatedQueryLog implements QueryLog {
   }
 
   public void close() {
-    isClosed = true;
+    leader.close();
   }
 
   /** Blocks. After a refusal the command may still be applied. */
@@ -414,9 +354,9 @@ public final class ReplicatedQueryLog implements QueryLog {
   Command.Result commitTransaction(Command.ChangeViews command) {
     checkAvailability();
     try {
-      return commitCommand(command, CALL_TIMEOUT, this::createTransactionWait);
+      return leader.commitCommand(command, CALL_TIMEOUT, leader::createTransactionWait);
     } catch (QueryException failure) {
-      throw isRetryable(failure.getError())
+      throw LeaderClient.isRetryable(failure.getError())
           ? new QueryException(
               TRANSACTION_RESOLUTION_UNKNOWN,
               "the change to the saved views may or may not be committed: " + failure.getMessage())
@@ -426,8 +366,11 @@ public final class ReplicatedQueryLog implements QueryLog {
 
   /** Blocks. Returns the views as the leader has applied them. */
   ViewTable fetchViews() {
-    return callLeader(
-        new LogService.ReadViews(), ViewTable.class, LATE_ANSWER_TIMEOUT, createElectionWait());
+    return leader.callLeader(
+        new LogService.ReadViews(),
+        ViewTable.class,
+        LeaderClient.LATE_ANSWER_TIMEOUT,
+        leader.createElectionWait());
   }
 
   private CompletableFuture<SavedQuery> resolveSave(SavedQuery query, Command.Result result) {
@@ -456,7 +399,7 @@ public final class ReplicatedQueryLog implements QueryLog {
 
   private void checkAvailability() {
     if (!hasQuorum()) {
-      throw createQuorumRefusal();
+      throw leader.createQuorumRefusal();
     }
     if (hasBacklog()) {
       throw LogService.createRefusal("it is working off a backlog");
@@ -515,7 +458,7 @@ public final class ReplicatedQueryLog implements QueryLog {
 
   private synchronized boolean acceptTakeover(TakeoverScheduler.Takeover takeover) {
     Consumer<SavedQuery> listener = takeoverListener;
-    if (listener == null || takeover.incarnation() != getLocalIncarnation()) {
+    if (listener == null || takeover.incarnation() != leader.getLocalIncarnation()) {
       return false;
     }
     QueryReport report = takeover.query().report();
@@ -534,122 +477,10 @@ public final class ReplicatedQueryLog implements QueryLog {
     } catch (QueryException failure) {
       overdueCommandCount.incrementAndGet();
       try {
-        return commitCommand(command, OVERDUE_CALL_TIMEOUT, () -> () -> !isClosed);
+        return leader.commitCommand(command, OVERDUE_CALL_TIMEOUT, () -> leader::isOpen);
       } finally {
         overdueCommandCount.decrementAndGet();
       }
     }
-  }
-
-  /** {@code retryConditions} returns the condition for each log entry. */
-  private Command.Result commitCommand(
-      Command command, Duration callTimeout, Supplier<BooleanSupplier> retryConditions) {
-    byte[] bytes = ClusterState.encodeCommand(command);
-    if (bytes.length <= MAX_PART_BYTE_COUNT) {
-      return commitEntry(command, callTimeout, retryConditions.get());
-    }
-    if (bytes.length > MAX_COMMAND_BYTE_COUNT) {
-      throw new QueryException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a query log entry is limited to %d bytes, got %d"
-              .formatted(MAX_COMMAND_BYTE_COUNT, bytes.length));
-    }
-    List<List<Byte>> parts = Lists.partition(Bytes.asList(bytes), MAX_PART_BYTE_COUNT);
-    Command.Result result;
-    do {
-      long uploadId = ThreadLocalRandom.current().nextLong();
-      for (int index = 0; index < parts.size(); index++) {
-        commitEntry(
-            new Command.AppendPart(uploadId, index, Bytes.toArray(parts.get(index))),
-            callTimeout,
-            retryConditions.get());
-      }
-      result =
-          commitEntry(
-              new Command.ExecuteParts(uploadId, parts.size()), callTimeout, retryConditions.get());
-    } while (result.outcome() == Command.Outcome.PARTS_MISSING);
-    return result;
-  }
-
-  private Command.Result commitEntry(
-      Command command, Duration callTimeout, BooleanSupplier shouldRetry) {
-    return callLeader(
-        new LogService.Commit(command, getLocalIncarnation()),
-        Command.Result.class,
-        callTimeout,
-        shouldRetry);
-  }
-
-  /**
-   * Repeats the call after {@code callTimeout} or a change of leader, but still accepts a slow
-   * leader's first answer.
-   */
-  private <R> R callLeader(
-      Object request, Class<R> type, Duration callTimeout, BooleanSupplier shouldRetry) {
-    CompletableFuture<R> firstAnswer = new CompletableFuture<>();
-    for (Duration delay = MIN_RETRY_DELAY;
-        ;
-        delay = Collections.min(List.of(delay.multipliedBy(2), MAX_RETRY_DELAY))) {
-      Optional<String> leader = membership.findLeader();
-      try {
-        if (leader.isPresent()) {
-          CompletableFuture<R> call =
-              exchange.call(leader.get(), request, type, LATE_ANSWER_TIMEOUT);
-          awaitAnswer(
-              CompletableFuture.anyOf(call.thenAccept(firstAnswer::complete), firstAnswer),
-              leader,
-              callTimeout);
-        }
-      } catch (QueryException failure) {
-        if (!isRetryable(failure.getError())) {
-          throw failure;
-        }
-      }
-      if (firstAnswer.isDone()) {
-        return firstAnswer.join();
-      }
-      if (!shouldRetry.getAsBoolean()) {
-        throw hasQuorum()
-            ? LogService.createRefusal("its leader did not answer in time")
-            : createQuorumRefusal();
-      }
-      Uninterruptibles.sleepUninterruptibly(delay);
-    }
-  }
-
-  private void awaitAnswer(
-      CompletableFuture<Object> answer, Optional<String> leader, Duration timeout) {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    do {
-      Duration interval =
-          leader.filter(exchange::isLinkSilent).isPresent()
-              ? ELECTION_CHECK_INTERVAL
-              : LEADER_CHECK_INTERVAL;
-      new CancellationToken().await(Timeouts.completeOnTimeout(answer.copy(), false, interval));
-    } while (!answer.isDone()
-        && membership.findLeader().equals(leader)
-        && System.nanoTime() - deadlineNanos < 0);
-  }
-
-  private BooleanSupplier createElectionWait() {
-    long deadlineNanos = System.nanoTime() + ELECTION_GRACE.toNanos();
-    return () -> hasQuorum() && System.nanoTime() < deadlineNanos;
-  }
-
-  private BooleanSupplier createTransactionWait() {
-    long deadlineNanos = System.nanoTime() + TRANSACTION_TIMEOUT.toNanos();
-    return () -> !isClosed && System.nanoTime() - deadlineNanos < 0;
-  }
-
-  private long getLocalIncarnation() {
-    return membership.getIncarnation(membership.getLocalNode());
-  }
-
-  private QueryException createQuorumRefusal() {
-    return LogService.createRefusal("no quorum (%s)".formatted(describeQuorum()));
-  }
-
-  private static boolean isRetryable(QueryError error) {
-    return !error.sqlState().equals(SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 }

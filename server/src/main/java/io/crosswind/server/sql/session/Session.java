@@ -34,7 +34,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One client's session: it prepares, binds and executes statements. */
@@ -288,7 +287,6 @@ public final class Session implements AutoCloseable {
     if (prepared.query() != null) {
       allValues.addAll(transaction.getTables().formatArrays(prepared.getQuery().temporaryTables()));
     }
-    BitSet binaryColumns = Portal.expandFormats(formats, columns);
     var portal =
         new Portal(
             prepared,
@@ -296,24 +294,8 @@ public final class Session implements AutoCloseable {
             parameters,
             transaction.getClock().getTimes(),
             columns,
-            binaryColumns);
-    portal.forwardsRowText =
-        IntStream.range(0, columns.size())
-            .filter(portal::isBinary)
-            .mapToObj(columns::get)
-            .allMatch(
-                column -> Integer.toUnsignedLong(column.typeOid()) < LocalEvaluator.FIRST_USER_OID);
-    portal.byteaColumns =
-        prepared.statement() instanceof Statement.Fetch fetch
-                && !fetch.isMove()
-                && !objects.getPortal(fetch.cursor()).includesText
-            ? objects.getPortal(fetch.cursor()).byteaColumns
-            : BinaryColumnRewriter.selectColumns(
-                columns, binaryColumns, dispatcher.getEvaluator().getCatalog());
-    if (!portal.byteaColumns.stream().allMatch(portal::isBinary)) {
-      throw new QueryException(
-          SqlState.FEATURE_NOT_SUPPORTED, "cannot fetch the row values of a binary cursor as text");
-    }
+            Portal.expandFormats(formats, columns));
+    PortalFormats.chooseForStatement(portal, objects, dispatcher.getEvaluator().getCatalog());
     return addPortal(name, portal);
   }
 
@@ -537,15 +519,8 @@ public final class Session implements AutoCloseable {
                 origin.clock,
                 columns,
                 binaryColumns));
-    List<Integer> unparsableColumns =
-        BinaryColumnRewriter.selectColumns(
-            columns,
-            Portal.expandFormats(List.of(true), columns),
-            dispatcher.getEvaluator().getCatalog());
     cursor.isCursor = true;
-    cursor.includesText =
-        !unparsableColumns.isEmpty() && BinaryColumnRewriter.canSendAllTypes(select.getQuery());
-    cursor.byteaColumns = isBinary || cursor.includesText ? unparsableColumns : List.of();
+    PortalFormats.chooseForCursor(cursor, isBinary, dispatcher.getEvaluator().getCatalog());
     try {
       cursor.startRows(openRows(cursor));
     } catch (QueryException failure) {
