@@ -148,6 +148,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A thousand sources](scale-many-sources.md)
 - [Queries over many partitions](scale-fan-out.md)
 - [Sources larger than memory](scale-large-sources.md)
+- [The fleet of 60 sources of 20 GB](scale-fleet-of-60.md)
 - [Load and source count on separate machines](scale-separate-machines.md)
 
 ## Benchmarks, testbed and tests
