@@ -24,6 +24,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One constant evaluator](planner-constant-evaluation.md)
 - [Reading a key range before its keys are known](planner-key-range-prediction.md)
 - [Forwarding keys between gateways](planner-key-forwarding.md)
+- [The median and the tail of the regional layout](planner-lookup-tail.md)
 - [Plans for sources of 20 GB and more](planner-real-size.md)
 - [Late fetch, gateway filters and skewed lookups](planner-late-fetch-and-gateway-filters.md)
 - [Named rules and plan validation](planner-plan-validation.md)
@@ -121,6 +122,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Telling a diverged log from the current one after a change of voters](cluster-voter-history.md)
 - [A schema for messages and stored records](exchange-schema.md)
 - [Transfers over slow links](exchange-slow-links.md)
+- [Copying late chunks to a second route](exchange-backup-routes.md)
 - [The transport between nodes](exchange-transport.md)
 
 ## Clients and security

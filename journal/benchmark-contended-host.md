@@ -15,3 +15,16 @@
 - Central traffic fell to about a third in every run. Its times show no clear change.
 - **The regional layout may have regressed.** On seeds 52 and 53 its tail is longer, it switches plans more often, nodes use 24 and 44% more CPU, and the 80 ms that the finishing record gained at the median do not show.
   The cause is not known. Candidates are suspicion and failover on starved cores, form races that a starved source starts, and replicated stages.
+
+## Repeated on a quieter host
+
+`fda4b3c5` and `28473069` ran alternately for 40 s in the regional layout, with 115 to 136 queries a run. On seed 51 the older version's CPUs waited 350 s; in all other runs they waited 2 to 66 s.
+
+| Schema | Version | p50 ms | p99 slowdown | Node CPU s | Plan switches |
+|---|---|---|---|---|---|
+| Logistics, with replicas | `fda4b3c5` | 423, 361, 346 | 3.7, 2.6, 3.1 | 58, 46, 36 | 4, 1, 2 |
+| | `28473069` | 377, 365, 350 | 2.4, 2.5, 2.5 | 48, 53, 38 | 3, 1, 0 |
+| Manufacturing | `fda4b3c5` | 460, 399, 361 | 4.5, 3.8, 3.1 | 53, 50, 36 | 5, 4, 3 |
+| | `28473069` | 403, 409, 354 | 3.4, 5.2, 4.6 | 47, 59, 39 | 3, 6, 7 |
+
+Logistics has not regressed, apart from 6 to 16% more node CPU. Manufacturing had a longer tail and more switches on the two comparable seeds, in months with slow transfers or sources and in one keyset page. That cause was not isolated.
