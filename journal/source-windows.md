@@ -69,6 +69,23 @@ Joining numbered texts into one string and checking that as a whole took 46 ms a
 
 The changes of the second row were not timed apart.
 
+### The main job
+
+Central layout on a 32-core machine: scale 0.5, 5 sources, 12,000 queries an hour for 60 s, shifting conditions, seeds 61 to 63, with 189 to 213 queries a run. `28473069` ran alternately with a build that has these changes,
+dense keys, and unrelated ones. No answer was wrong. On seed 61 the host was contended, and five times as much for the later build.
+
+| Workload | Build | p50 ms | p99 slowdown | Median month query, ms | Median estimate error, % | Source CPU s, with the background load |
+|---|---|---|---|---|---|---|
+| Logistics, BBR | Before | 542, 468, 474 | 6.5, 6.5, 5.4 | 1,002, 1,407, 791 | 8.3, 4.9, 6.8 | 147, 67, 66 |
+| | After | 619, 430, 452 | 6.5, 4.5, 4.8 | 1,010, 866, 675 | 10.6, 2.5, 4.2 | 137, 59, 62 |
+| Logistics, CUBIC | Before | 554, 465, 476 | 8.9, 7.4, 5.5 | 1,081, 1,528, 823 | 13.7, 4.2, 4.2 | 150, 74, 69 |
+| | After | 600, 455, 469 | 6.6, 7.5, 7.9 | 1,136, 1,623, 997 | 10.6, 3.8, 4.0 | 139, 67, 69 |
+| Manufacturing, BBR | Before | 832, 549, 582 | 240 (four refusals), 65 (one), 11.2 | 3,550, 2,498, 2,661 | 34.5, 14.6, 14.9 | 180, 88, 90 |
+| | After | 738, 475, 496 | 10.9, 11.3, 8.3 | 1,745, 1,038, 1,389 | 20.6, 4.8, 5.3 | 160, 75, 79 |
+
+**With CUBIC there was no gain, and whole tables became slower:** the slowest took 12.1 and 9.3 s, against 5.3 and 4.4 s. The likely cause is that a busy CUBIC connection shows a large window, which the next loss takes away,
+and that scans then had one or two parts. Page parts therefore ignore the measured window again, and no other part counts on more than 128 kB. That correction is not in the table.
+
 ## What bounds the median
 
 Undisturbed and warm, the median of 222 queries was 400 ms, with 12 ms of planning. A small statement takes its round trip and 4 to 10 ms, snapshot and checks included, and the median query has two dependent levels at the farthest source.

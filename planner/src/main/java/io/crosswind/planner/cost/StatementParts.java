@@ -21,8 +21,8 @@ public record StatementParts(double roundTripSeconds, double windowByteCount) {
   /** The least text for which a scan takes another connection, and another core of its server. */
   private static final double PAGE_PART_BYTE_COUNT = 200_000;
 
-  /** The text that a server packs as one batch, which takes it less CPU than several. */
-  private static final double MAX_PAGE_PART_BYTE_COUNT = 1_500_000;
+  /** A window can collapse at any loss, and a larger part then takes many round trips. */
+  private static final double MAX_WINDOW_BYTE_COUNT = 128_000;
 
   /** The rate of a path on which parts are needed. */
   private static final double CONGESTED_BYTES_PER_SECOND = 5e5;
@@ -52,12 +52,14 @@ public record StatementParts(double roundTripSeconds, double windowByteCount) {
     return limitPartCount(Math.min(Math.ceil(windowCount), bestCount));
   }
 
-  /** Returns the parts of a scan that each read a share of its pages, and get all its inputs. */
+  /**
+   * Returns the parts of a scan that each read a share of its pages, and get all its inputs. They
+   * repeat no read, so they rely on no more than the initial window.
+   */
   public int countPageParts(double inputByteCount, double byteCount, List<ValueType> types) {
     return Math.min(
-        Math.max(
-            countRowParts(inputByteCount, byteCount, types, 0),
-            limitPartCount(Math.ceil(byteCount / MAX_PAGE_PART_BYTE_COUNT))),
+        new StatementParts(roundTripSeconds, LinkState.FIRST_FLIGHT_BYTE_COUNT)
+            .countRowParts(inputByteCount, byteCount, types, 0),
         (int) Math.max(1, byteCount / PAGE_PART_BYTE_COUNT));
   }
 
@@ -90,7 +92,7 @@ public record StatementParts(double roundTripSeconds, double windowByteCount) {
     return textByteCount
         * ResultFormat.estimatePackedFraction(types)
         / (windowByteCount > 1.5 * LinkState.FIRST_FLIGHT_BYTE_COUNT
-            ? 2 * windowByteCount
+            ? Math.min(2 * windowByteCount, MAX_WINDOW_BYTE_COUNT)
             : LinkState.FIRST_FLIGHT_BYTE_COUNT);
   }
 

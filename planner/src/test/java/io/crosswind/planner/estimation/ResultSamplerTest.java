@@ -44,7 +44,7 @@ class ResultSamplerTest {
     for (int index = 0; index < 5; index++) {
       sampler.recordWindow(nowSeconds++, 20_000, 1.1 * ROUND_TRIP_SECONDS);
     }
-    assertThat(StatementParts.ofPath(getState()).countRowParts(0, 400_000, List.of(), 0.01))
+    assertThat(StatementParts.ofPath(getState()).countRowParts(0, 300_000, List.of(), 0.01))
         .isEqualTo(1);
 
     for (int index = 0; index < 3; index++) {
