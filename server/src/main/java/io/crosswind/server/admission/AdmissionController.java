@@ -43,6 +43,8 @@ public final class AdmissionController {
 
   static final Duration MAX_REPORT_AGE = Duration.ofSeconds(3);
 
+  private static final double MIN_CONTENDED_SLOWDOWN = 1.5;
+
   /** A shorter stall is within the noise of a busy site. */
   private static final double MIN_STALL_SECONDS = 1;
 
@@ -82,8 +84,11 @@ public final class AdmissionController {
      * @param isStored whether the query also copies its result to another node
      * @param isTypical whether other constants would need the same sources as {@code plan}
      */
-    public Reservation admitPlan(Plan plan, boolean isStored, boolean isTypical) {
-      QueryDemand demand = Reservation.createDemand(plan, isStored, reservationServices);
+    public Reservation admitPlan(
+        Plan plan, double predictedSeconds, boolean isStored, boolean isTypical) {
+      QueryDemand demand =
+          Reservation.createDemand(plan, isStored, reservationServices)
+              .limitLatency(predictedSeconds);
       if (isTypical) {
         shapeDemands.recordDemand(shape, demand);
       } else {
@@ -204,9 +209,9 @@ public final class AdmissionController {
     return new Reservation(reservationServices, user, Reservation.Waits.NONE);
   }
 
-  /** Returns whether queries of this coordinator wait for the cores of a node. */
-  public boolean hasNodeQueue() {
-    return queue.hasNodeQueue();
+  /** Returns whether the queries of this coordinator need more than the cores of a node. */
+  public boolean hasSaturatedNode() {
+    return queue.hasSaturatedNode();
   }
 
   /** Plans a statement that {@link #admitAnalysis} has admitted. A refusal now would come late. */
@@ -229,11 +234,17 @@ public final class AdmissionController {
   QueueReport pollQueues() {
     SiteStalls stalls = readLocalStalls();
     hasLocalStall = stalls.getMaxSeconds() > 0;
+    // An idle node builds no model.
+    ClusterCostModel model = counts.getQueryCount() == 0 ? null : telemetry.getCostModel();
     return new QueueReport(
         queue.pollQueues(
             reportsByNode.asMap().values().stream()
                 .flatMap(report -> report.entries().stream())
-                .toList()),
+                .toList(),
+            resource ->
+                model != null
+                    && resource instanceof Resource.SiteResource(Site.Node node)
+                    && model.getLoad(node).computeSlowdown(1) >= MIN_CONTENDED_SLOWDOWN),
         stalls,
         groupQuotas.getLocalCounts());
   }

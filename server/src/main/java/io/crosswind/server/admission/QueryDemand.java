@@ -13,8 +13,7 @@ import java.util.Map;
  * What one query needs from all resources.
  *
  * @param charges what the query adds to the queue of each resource; negligible work is omitted
- * @param latencySeconds its time at sources, including their queues, plus its time alone at links
- *     and nodes
+ * @param latencySeconds the time over which the query spreads its charges
  */
 record QueryDemand(List<Demand> demands, Map<Resource, Charge> charges, double latencySeconds) {
   /**
@@ -84,5 +83,10 @@ record QueryDemand(List<Demand> demands, Map<Resource, Charge> charges, double l
       charges.put(sum.resource(), new Charge(Math.min(sum.amount(), maxAmount), unitsPerSecond));
     }
     return new QueryDemand(demands, charges, serverSeconds + linkSeconds + nodeSeconds);
+  }
+
+  /** Phases may overlap and stages run in parallel, which only the plan's prediction shows. */
+  QueryDemand limitLatency(double predictedSeconds) {
+    return new QueryDemand(demands, charges, Math.min(latencySeconds, predictedSeconds));
   }
 }

@@ -69,7 +69,7 @@ final class QueryQueue {
           for (Ticket ticket : ahead) {
             double amount = getAmount(ticket, resource);
             aheadAmount += resource.isServer() ? Math.min(amount, charge.amount()) : amount;
-            if (amount > 0 && queue.hasWaitingQuery()) {
+            if (amount > 0 && blockedQueues.contains(queue)) {
               ageSeconds =
                   Math.max(ageSeconds, (nanoClock.getAsLong() - ticket.arrivalNanos) / 1e9);
             }
@@ -158,32 +158,46 @@ final class QueryQueue {
     changeQueue(() -> endTicket(ticket, /* isProgress= */ true));
   }
 
-  /** Returns whether queries wait for the cores of a node. */
-  synchronized boolean hasNodeQueue() {
+  /** Returns whether the queries need more than the cores of a node. */
+  synchronized boolean hasSaturatedNode() {
     return queues.entrySet().stream()
         .anyMatch(entry ->
-            entry.getKey() instanceof Resource.SiteResource && entry.getValue().hasWaitingQuery());
+            entry.getKey() instanceof Resource.SiteResource
+                && (blockedQueues.contains(entry.getValue())
+                    || entry.getValue().isSaturatedByMany()));
   }
 
   /**
    * Applies the other coordinators' entries and the deadlines, and returns this one's entries. Call
    * this periodically.
+   *
+   * @param isContended whether a resource's owner measures more demand than the model explains
    */
-  List<QueueReport.Entry> pollQueues(List<QueueReport.Entry> remoteEntries) {
+  List<QueueReport.Entry> pollQueues(
+      List<QueueReport.Entry> remoteEntries, Predicate<Resource> isContended) {
     List<QueueReport.Entry> entries = new ArrayList<>();
     changeQueue(() -> {
       ListMultimap<Resource, QueueReport.Entry> entriesByResource =
           Multimaps.index(remoteEntries, QueueReport.Entry::resource);
       entriesByResource.keySet().forEach(this::getQueue);
       long nowNanos = nanoClock.getAsLong();
-      startedTickets.stream()
-          .filter(ticket -> nowNanos - ticket.deadlineNanos > 0)
-          .toList()
-          .forEach(ticket -> endTicket(ticket, /* isProgress= */ false));
+      for (Ticket ticket : List.copyOf(startedTickets)) {
+        // Without contention, a query that overruns is blocked elsewhere, as by a lock.
+        boolean isStarved = ticket.demand.charges().keySet().stream().anyMatch(isContended);
+        ticket.overrunFactor =
+            isStarved
+                ? WorkQueue.computeOverrunFactor(
+                    (nowNanos - ticket.startNanos) / 1e9, ticket.demand.latencySeconds())
+                : 1;
+        if (nowNanos - ticket.deadlineNanos
+            > (isStarved ? toNanos(maxQueueSeconds.getAsDouble()) : 0)) {
+          endTicket(ticket, /* isProgress= */ false);
+        }
+      }
       queues.forEach((resource, queue) -> {
         if (!resource.isServer()) {
           queue.setRemoteEntries(entriesByResource.get(resource));
-          queue.advanceClock(nowNanos, queue.hasWaitingQuery());
+          queue.advanceClock(nowNanos, blockedQueues.contains(queue));
           queue
               .createReportEntry(
                   resource,
@@ -240,6 +254,7 @@ final class QueryQueue {
 
   private void startTicket(Ticket ticket) {
     ticket.state = Ticket.State.STARTED;
+    ticket.startNanos = nanoClock.getAsLong();
     ticket.deadlineNanos =
         nanoClock.getAsLong()
             + toNanos(

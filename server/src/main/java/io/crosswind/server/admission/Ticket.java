@@ -19,6 +19,11 @@ final class Ticket {
   /** The work of the later queries that have overtaken it. */
   double overtakenSeconds;
 
+  /** How many times longer it has run than the started work allows; at least 1. */
+  double overrunFactor = 1;
+
+  long startNanos;
+
   /** When it starts whatever the load, or, once started, when its charges expire. */
   long deadlineNanos;
 

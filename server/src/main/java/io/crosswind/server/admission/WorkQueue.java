@@ -31,6 +31,9 @@ final class WorkQueue {
   /** After a few times this long with a queue, the work in flight no longer biases the rate. */
   private static final double CONVERGENCE_SECONDS = 4;
 
+  /** Fewer queries that overrun may just have bad plans. */
+  private static final int MIN_COMPETING_COUNT = 4;
+
   /** Less work delays no query of another coordinator. */
   private static final double MIN_REPORTED_SECONDS = 0.25;
 
@@ -41,15 +44,17 @@ final class WorkQueue {
   /** The model's rate, as of the last query. */
   private double modelRate = 1;
 
-  private boolean hasWaitingQuery;
+  /** Whether a query waits, or the started ones have left no capacity. */
+  private boolean isSaturated;
+
   private long updateNanos;
 
-  /** The time for which queries have waited, weighted by this coordinator's share. */
+  /** The time for which the resource was saturated, weighted by this coordinator's share. */
   private double busySeconds;
 
   private double finishedAmount;
 
-  /** The started work when a query last waited. */
+  /** The started work when the resource was last saturated. */
   private double inFlightAmount;
 
   void setModelRate(double unitsPerSecond) {
@@ -68,19 +73,19 @@ final class WorkQueue {
   void setStartedAmount(Ticket ticket, double amount, boolean isProgress) {
     double oldAmount = startedAmounts.getOrDefault(ticket, 0.0);
     setAmount(startedAmounts, ticket, amount);
-    if (isProgress && hasWaitingQuery) {
+    if (isProgress && isSaturated) {
       finishedAmount += Math.max(0, oldAmount - amount);
     }
   }
 
   /** Accounts for the time since the last call, and notes whether a query waits from now on. */
-  void advanceClock(long nowNanos, boolean newHasWaitingQuery) {
+  void advanceClock(long nowNanos, boolean hasWaitingQuery) {
     double seconds = (double) (nowNanos - updateNanos) / 1e9;
     double factor =
-        Math.exp(-Math.abs(seconds) / (hasWaitingQuery ? MEMORY_SECONDS : IDLE_MEMORY_SECONDS));
+        Math.exp(-Math.abs(seconds) / (isSaturated ? MEMORY_SECONDS : IDLE_MEMORY_SECONDS));
     busySeconds *= factor;
     finishedAmount *= factor;
-    if (hasWaitingQuery) {
+    if (isSaturated) {
       double utilization = sumUtilization(Double.POSITIVE_INFINITY);
       busySeconds += seconds * utilization / (utilization + sumRemoteUtilization() + 1e-9);
       inFlightAmount =
@@ -89,11 +94,12 @@ final class WorkQueue {
               computeUtilizationLimit() * MIN_LATENCY_SECONDS * modelRate);
     }
     updateNanos = nowNanos;
-    hasWaitingQuery = newHasWaitingQuery;
+    isSaturated =
+        hasWaitingQuery || sumUtilization(Double.POSITIVE_INFINITY) >= computeUtilizationLimit();
   }
 
-  boolean hasWaitingQuery() {
-    return hasWaitingQuery;
+  boolean isSaturatedByMany() {
+    return isSaturated && startedAmounts.size() >= MIN_COMPETING_COUNT;
   }
 
   /**
@@ -181,20 +187,27 @@ final class WorkQueue {
 
   /** A low measured rate does not count, because the queries may be blocked at other resources. */
   private double computeUtilization(double amount, double latencySeconds) {
-    return amount
-        / Math.max(modelRate, estimateRate())
-        / Math.max(MIN_LATENCY_SECONDS, latencySeconds);
+    double seconds = amount / Math.max(modelRate, estimateRate());
+    return Math.min(1, seconds / Math.max(MIN_LATENCY_SECONDS, latencySeconds));
   }
 
+  /** Returns {@link Ticket#overrunFactor} for a query that has run for {@code seconds}. */
+  static double computeOverrunFactor(double seconds, double latencySeconds) {
+    return Math.max(
+        1, seconds / (TARGET_UTILIZATION * Math.max(MIN_LATENCY_SECONDS, latencySeconds)));
+  }
+
+  /** A query that overruns holds more capacity, so that later ones cannot keep starving it. */
   private double sumUtilization(double maxUtilization) {
     double sum = 0;
     for (Map.Entry<Ticket, Double> entry : startedAmounts.entrySet()) {
       sum +=
           entry.getKey().isReader
               ? 0
-              : Math.min(
-                  maxUtilization,
-                  computeUtilization(entry.getValue(), entry.getKey().demand.latencySeconds()));
+              : entry.getKey().overrunFactor
+                  * Math.min(
+                      maxUtilization,
+                      computeUtilization(entry.getValue(), entry.getKey().demand.latencySeconds()));
     }
     return sum;
   }

@@ -169,7 +169,9 @@ class AdmissionControllerTest {
 
     var preadmission = admission.preadmitQuery("ann", 1);
     assertThatThrownBy(() -> admission.preadmitQuery("ann", 1)).isInstanceOf(QueryException.class);
-    var _ = preadmission.admitPlan(createPlan(CRM, 0.25, 100), false, /* isTypical= */ true);
+    var _ =
+        preadmission.admitPlan(
+            createPlan(CRM, 0.25, 100), Double.POSITIVE_INFINITY, false, /* isTypical= */ true);
     assertThatNoException().isThrownBy(() -> admission.preadmitQuery("ann", 1));
   }
 
@@ -382,13 +384,16 @@ class AdmissionControllerTest {
   }
 
   private Reservation admitStoredQuery(Plan plan) {
-    return admission.preadmitQuery("ann", 1).admitPlan(plan, /* isStored= */ true, false);
+    return admission
+        .preadmitQuery("ann", 1)
+        .admitPlan(plan, Double.POSITIVE_INFINITY, /* isStored= */ true, false);
   }
 
   private void admitTypicalPlans(Plan plan, int count) {
     for (int index = 0; index < count; index++) {
       try (var preadmission = admission.preadmitQuery("ann", 1)) {
-        reservations.add(preadmission.admitPlan(plan, false, /* isTypical= */ true));
+        reservations.add(
+            preadmission.admitPlan(plan, Double.POSITIVE_INFINITY, false, /* isTypical= */ true));
       }
     }
   }
@@ -403,7 +408,8 @@ class AdmissionControllerTest {
 
   private QueryError findRefusal(String user, Plan plan) {
     try (var preadmission = admission.admitAnalysis(user, () -> admission.preadmitQuery(user, 1))) {
-      reservations.add(preadmission.admitPlan(plan, false, /* isTypical= */ false));
+      reservations.add(
+          preadmission.admitPlan(plan, Double.POSITIVE_INFINITY, false, /* isTypical= */ false));
       return null;
     } catch (QueryException refusal) {
       return refusal.getError();

@@ -60,7 +60,10 @@ class GatewayFailoverAdmissionTest {
             () -> 0);
     for (int admittedCount = 0; ; admittedCount++) {
       try {
-        var _ = admission.preadmitQuery("ann", 0).admitPlan(plan, false, false);
+        var _ =
+            admission
+                .preadmitQuery("ann", 0)
+                .admitPlan(plan, Double.POSITIVE_INFINITY, false, false);
       } catch (QueryException _) {
         return admittedCount;
       }

@@ -22,6 +22,7 @@ class QueryQueueTest {
 
   private final AtomicLong nowNanos = new AtomicLong();
   private final QueryQueue queue = new QueryQueue(nowNanos::get, () -> 10);
+  private boolean isContended;
 
   @Test
   void startsEqualQueriesInOrderOfArrivalAsEarlierOnesEnd() {
@@ -77,6 +78,19 @@ class QueryQueueTest {
   }
 
   @Test
+  void overrunningQueryHoldsMoreCapacityOfAContendedNode() {
+    isContended = true;
+    Ticket first = addQuery("ann", 0.5);
+    advanceClock(8);
+
+    Ticket second = addQuery("bob", 0.5);
+
+    assertThat(second.start).isNotDone();
+    queue.removeQuery(first);
+    assertThat(second.start).isDone();
+  }
+
+  @Test
   void blockedQueriesStopHoldingCapacity() {
     List<Ticket> tickets = addQueries(4, 0.5);
 
@@ -118,7 +132,7 @@ class QueryQueueTest {
 
   @Test
   void coordinatorsShareTheCapacity() {
-    var _ = queue.pollQueues(List.of(new QueueReport.Entry(NODE, 1, 0.5f, 1, 100)));
+    var _ = queue.pollQueues(List.of(new QueueReport.Entry(NODE, 1, 0.5f, 1, 100)), _ -> false);
 
     assertThat(countStarted(addQueries(5, 0.5))).isEqualTo(1);
     assertThat(predictQueueSeconds(0.5)).isEqualTo(2 * 4.5 * 0.5);
@@ -161,7 +175,7 @@ class QueryQueueTest {
 
   private void advanceClock(double seconds) {
     nowNanos.addAndGet((long) (seconds * 1e9));
-    var _ = queue.pollQueues(List.of());
+    var _ = queue.pollQueues(List.of(), _ -> isContended);
   }
 
   private List<Ticket> addQueries(int count, double seconds) {

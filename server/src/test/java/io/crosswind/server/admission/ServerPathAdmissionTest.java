@@ -123,7 +123,8 @@ class ServerPathAdmissionTest {
                 List.of()));
 
     for (int index = 0; index < 60; index++) {
-      var _ = admission.preadmitQuery("ann", 0).admitPlan(plan, false, false);
+      var _ =
+          admission.preadmitQuery("ann", 0).admitPlan(plan, Double.POSITIVE_INFINITY, false, false);
     }
   }
 }

@@ -20,12 +20,11 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Runs the cells of {@link OverloadCommand} on one cluster, and prints their verdicts. */
-record OverloadCells(Session session, Path outputDirectory) {
+record OverloadCells(
+    Session session, Path outputDirectory, double capacitySeconds, double pauseSeconds) {
   private static final int USER_COUNT = 41;
   private static final int CONNECTIONS_PER_USER = 4;
   private static final int CAPACITY_CLIENT_COUNT = 18;
-  private static final double WARMUP_SECONDS = 15;
-  private static final double CAPACITY_SECONDS = 15;
   private static final int RECOVERY_QUERY_COUNT = 6;
   private static final int CHECKED_ANSWER_COUNT = 2;
   private static final int SAVED_REPORT_COUNT = 20;
@@ -46,7 +45,7 @@ record OverloadCells(Session session, Path outputDirectory) {
       double startSeconds = session.readSeconds();
       List<Session.Execution> executions =
           runQueries((int) (multiple * capacity * seconds), seconds, queries);
-      session.sleepUntil(session.readSeconds() + OverloadExperiment.RECOVERY_DELAY_SECONDS);
+      session.sleepUntil(session.readSeconds() + pauseSeconds);
       List<Session.Execution> recovery =
           runQueries(RECOVERY_QUERY_COUNT, 2 * RECOVERY_QUERY_COUNT / capacity, queries);
       double goodput = OverloadExperiment.computeGoodput(executions, startSeconds, seconds);
@@ -57,7 +56,7 @@ record OverloadCells(Session session, Path outputDirectory) {
               executions,
               new OverloadVerdict()
                   .checkOverload(executions, goodputFraction)
-                  .checkAllAnswered(recovery, "10 s after the backlog had drained"));
+                  .checkAllAnswered(recovery, "after the backlog had drained"));
       System.out.printf(
           "  goodput %.1f queries/s, %.0f%% of the capacity; afterwards %s%n",
           goodput, 100 * goodputFraction, Session.formatSummary(recovery));
@@ -109,7 +108,7 @@ record OverloadCells(Session session, Path outputDirectory) {
               name + "-" + number,
               executions,
               new OverloadVerdict().checkAllAnswered(executions, "in the burst"));
-      session.sleepUntil(session.readSeconds() + OverloadExperiment.RECOVERY_DELAY_SECONDS);
+      session.sleepUntil(session.readSeconds() + pauseSeconds);
     }
     return hasPassed;
   }
@@ -123,16 +122,16 @@ record OverloadCells(Session session, Path outputDirectory) {
 
   private double measureCapacity(String name, Supplier<Query> queries) {
     List<CrosswindNode> nodes = session.getFleet().getNodes();
-    var _ = session.runClosedLoop(nodes, nodes.size(), WARMUP_SECONDS, queries);
+    var _ = session.runClosedLoop(nodes, nodes.size(), capacitySeconds, queries);
     double startSeconds = session.readSeconds();
     double startSourceSeconds = session.readSourceCpuSeconds();
     double startNodeSeconds = session.readNodeCpuSeconds();
     long startByteCount = session.getFleet().getNetwork().readWanBytes();
     double capacity =
         OverloadExperiment.computeGoodput(
-            session.runClosedLoop(nodes, CAPACITY_CLIENT_COUNT, CAPACITY_SECONDS, queries),
+            session.runClosedLoop(nodes, CAPACITY_CLIENT_COUNT, capacitySeconds, queries),
             startSeconds,
-            CAPACITY_SECONDS);
+            capacitySeconds);
     double seconds = session.readSeconds() - startSeconds;
     System.out.printf(
         "%s: capacity %.1f queries/s, with %.2f cores of sources, %.2f of nodes and %.1f Mbit/s%n",

@@ -2,6 +2,7 @@ package io.crosswind.testbed.experiment;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.Ints;
 import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.deployment.DeploymentOptions;
 import io.crosswind.testbed.deployment.WorkloadKind;
@@ -63,6 +64,14 @@ public final class OverloadCommand implements Callable<Integer> {
   @Option(names = "--duration-s", description = "Length of each overload.")
   private int durationSeconds = 15;
 
+  @Option(
+      names = "--capacity-s",
+      description = "Length of the warm-up, and of measuring the capacity.")
+  private int capacitySeconds = 15;
+
+  @Option(names = "--pause-s", description = "Idle time after each overload or burst.")
+  private double pauseSeconds = OverloadExperiment.RECOVERY_DELAY_SECONDS;
+
   @Option(names = "--steady-s", description = "Length of the steady load.")
   private int steadySeconds = 120;
 
@@ -83,9 +92,9 @@ public final class OverloadCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
     checkArgument(
-        Math.min(durationSeconds, steadySeconds) >= 10
+        Ints.min(durationSeconds, steadySeconds, capacitySeconds) >= 10
             && multiples.stream().allMatch(multiple -> multiple > 0),
-        "--duration-s and --steady-s must be at least 10, and --multiple positive");
+        "--duration-s, --capacity-s and --steady-s must be at least 10, and --multiple positive");
     String allowedCores = CoreList.format(CoreList.readAllowedCores());
     boolean hasPassed = true;
     for (Load load : loads) {
@@ -139,7 +148,7 @@ public final class OverloadCommand implements Callable<Integer> {
             session.getFleet().getNodes().get(index),
             CoreList.format(engineCores.subList(index * coresPerNode, (index + 1) * coresPerNode)));
       }
-      var cells = new OverloadCells(session, outputDirectory);
+      var cells = new OverloadCells(session, outputDirectory, capacitySeconds, pauseSeconds);
       return switch (load) {
         case STEADY -> cells.checkSteadyLoad(WARMUP_SECONDS, steadySeconds);
         case DASHBOARD_BURST -> cells.checkDashboardBursts(WARMUP_SECONDS / 2);

@@ -326,7 +326,8 @@ public final class Coordinator implements QueryService, AutoCloseable {
     checkEstimate(query, isStored);
     try {
       Reservation reservation =
-          preadmission.admitPlan(query.plan(), isStored, query.readsAllPartitions());
+          preadmission.admitPlan(
+              query.plan(), query.prediction().seconds(), isStored, query.readsAllPartitions());
       return new QueryGroup.Work(query, reservation, AdoptableStages.NONE, 0, permit);
     } catch (QueryException failure) {
       throw countRefusal(failure);

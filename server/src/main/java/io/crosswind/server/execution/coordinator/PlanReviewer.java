@@ -133,7 +133,7 @@ final class PlanReviewer {
       return reviewPlan();
     }
     // On saturated cores every query is late, and a switch only adds transfers.
-    if (services.admission().hasNodeQueue() && !replanner.getSchedule().hasRowViolation()) {
+    if (services.admission().hasSaturatedNode() && !replanner.getSchedule().hasRowViolation()) {
       return Optional.empty();
     }
     return getElapsedSeconds() < nextQueuedReviewSeconds && isOnlyQueued()
