@@ -26,7 +26,7 @@ final class QueryQueue {
 
   /**
    * The fraction of {@code max_queue_ms} for which a query may be overtaken, and for which it may
-   * be overdue before its charges expire.
+   * exceed twice a prediction.
    */
   private static final double TOLERANCE_FRACTION = 0.5;
 
@@ -106,7 +106,7 @@ final class QueryQueue {
     return ticket;
   }
 
-  /** Queues a query, which starts at most {@code max_queue_ms} later than predicted. */
+  /** Queues a query, which starts whatever the load once its wait is overdue. */
   Ticket addWaitingQuery(String user, QueryDemand demand, double predictedSeconds) {
     var ticket = new Ticket(user, demand, Ticket.State.WAITING, nanoClock.getAsLong());
     changeQueue(() -> {
@@ -116,8 +116,7 @@ final class QueryQueue {
         other.overtakenSeconds += isCompeting(other, demand) ? ticket.seconds : 0;
       }
       ticket.userSeconds = sumUserSeconds(user) + ticket.seconds;
-      ticket.deadlineNanos =
-          ticket.arrivalNanos + toNanos(predictedSeconds + maxQueueSeconds.getAsDouble());
+      ticket.deadlineNanos = ticket.arrivalNanos + computeTimeoutNanos(predictedSeconds);
       ticketsByUser.put(user, ticket);
       waitingTickets.add(index, ticket);
     });
@@ -255,11 +254,7 @@ final class QueryQueue {
   private void startTicket(Ticket ticket) {
     ticket.state = Ticket.State.STARTED;
     ticket.startNanos = nanoClock.getAsLong();
-    ticket.deadlineNanos =
-        nanoClock.getAsLong()
-            + toNanos(
-                2 * ticket.demand.latencySeconds()
-                    + TOLERANCE_FRACTION * maxQueueSeconds.getAsDouble());
+    ticket.deadlineNanos = ticket.startNanos + computeTimeoutNanos(ticket.demand.latencySeconds());
     startedTickets.add(ticket);
     ticket
         .demand
@@ -333,6 +328,11 @@ final class QueryQueue {
   private static double getAmount(Ticket ticket, Resource resource) {
     QueryDemand.Charge charge = ticket.demand.charges().get(resource);
     return charge == null ? 0 : charge.amount();
+  }
+
+  /** Returns after how long a wait or a run of {@code predictedSeconds} is overdue. */
+  private long computeTimeoutNanos(double predictedSeconds) {
+    return toNanos(2 * predictedSeconds + TOLERANCE_FRACTION * maxQueueSeconds.getAsDouble());
   }
 
   /** Estimates can be infinite, and a deadline must not overflow. */

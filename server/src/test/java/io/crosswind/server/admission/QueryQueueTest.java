@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class QueryQueueTest {
   private static final Resource NODE = new Resource.SiteResource(new Site.Node("us", 0));
   private static final Resource LINK = new Resource.LinkResource("eu", "us");
+  private static final double PREDICTED_WAIT_SECONDS = 20;
 
   private final AtomicLong nowNanos = new AtomicLong();
   private final QueryQueue queue = new QueryQueue(nowNanos::get, () -> 10);
@@ -100,10 +101,10 @@ class QueryQueueTest {
   }
 
   @Test
-  void noQueryWaitsLongerThanPredictedPlusTheMaxQueueTime() {
+  void noQueryWaitsLongerThanTwiceThePredictionPlusHalfOfTheMaxQueueTime() {
     List<Ticket> tickets = addQueries(50, 0.5);
 
-    advanceClock(9.75);
+    advanceClock(44.75);
     assertThat(tickets.getLast().start).isNotDone();
     advanceClock(0.5);
 
@@ -185,7 +186,7 @@ class QueryQueueTest {
   private Ticket addQuery(String user, double seconds) {
     QueryDemand demand = createDemand(NODE, seconds, seconds);
     var _ = queue.predictDelays(user, demand, _ -> false);
-    return queue.addWaitingQuery(user, demand, 0);
+    return queue.addWaitingQuery(user, demand, PREDICTED_WAIT_SECONDS);
   }
 
   private static long countStarted(Collection<Ticket> tickets) {

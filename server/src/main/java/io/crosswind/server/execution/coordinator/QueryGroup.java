@@ -41,6 +41,9 @@ final class QueryGroup {
    */
   private static final double MIN_INTERVAL_FRACTION = 1.0 / 16;
 
+  /** Admission charges the members' time, but not the heap in which they decode and send. */
+  private static final double MAX_DELIVERED_BYTE_COUNT = 256 << 20;
+
   /** An admitted plan. */
   record Work(
       PlannedQuery query,
@@ -76,6 +79,7 @@ final class QueryGroup {
   /** When the interval behind the predecessors ends. */
   private volatile long intervalEndNanos = scheduledNanos;
 
+  private double maxMemberCount = Double.POSITIVE_INFINITY;
   private long timeoutMillis;
   private long maxStalenessMillis;
   private int joinedCount = 1;
@@ -133,7 +137,7 @@ final class QueryGroup {
     return scheduledNanos;
   }
 
-  /** Returns empty if the group has started, or lacks the work that is required. */
+  /** Returns empty if the group has started or is full, or lacks the work that is required. */
   Optional<GroupMember> tryAddMember(QueryRequest request, boolean requiresWork) {
     // A starting group holds its monitor while it dispatches.
     return isSealed ? Optional.empty() : tryAddMemberLocked(request, requiresWork);
@@ -141,7 +145,7 @@ final class QueryGroup {
 
   private synchronized Optional<GroupMember> tryAddMemberLocked(
       QueryRequest request, boolean requiresWork) {
-    if (isSealed || (requiresWork && !work.isDone())) {
+    if (isSealed || joinedCount + 1 > maxMemberCount || (requiresWork && !work.isDone())) {
       return Optional.empty();
     }
     joinedCount++;
@@ -169,6 +173,9 @@ final class QueryGroup {
       throw failure;
     }
     synchronized (this) {
+      maxMemberCount =
+          MAX_DELIVERED_BYTE_COUNT
+              / Math.max(1, DeliveryTime.predictResultBytes(planned.query().plan()));
       predecessors = predecessors.stream().filter(group -> !group.completion.isDone()).toList();
       intervalEndNanos = computeStartNanos(planned.query());
       long nowNanos = System.nanoTime();
