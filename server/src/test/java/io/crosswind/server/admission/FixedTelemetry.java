@@ -11,7 +11,9 @@ import io.crosswind.planner.plan.Stage;
 import io.crosswind.server.telemetry.ClusterStatus;
 import io.crosswind.server.telemetry.StageTracker;
 import io.crosswind.server.telemetry.Telemetry;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
@@ -31,30 +33,31 @@ final class FixedTelemetry implements Telemetry {
   @Override
   public ClusterCostModel getCostModel() {
     ClusterState state = cluster.build();
+    Map<String, ClusterState.ServerState> servers = new LinkedHashMap<>(state.servers());
     for (Stage stage : reservedStages) {
-      state
-          .servers()
-          .computeIfPresent(
-              stage.site().getName(),
-              (_, server) ->
-                  new ClusterState.ServerState(
-                      server.site(),
-                      server.region(),
-                      server
-                          .load()
-                          .withBacklog(
-                              server
-                                  .load()
-                                  .backlog()
-                                  .addBacklog(
-                                      Backlog.of(
-                                          1,
-                                          server
-                                              .load()
-                                              .computeSlotSeconds(stage.work().expected())))),
-                      server.path()));
+      servers.computeIfPresent(
+          stage.site().getName(),
+          (_, server) ->
+              new ClusterState.ServerState(
+                  server.site(),
+                  server.region(),
+                  server
+                      .load()
+                      .withBacklog(
+                          server
+                              .load()
+                              .backlog()
+                              .addBacklog(
+                                  Backlog.of(
+                                      1,
+                                      server.load().computeSlotSeconds(stage.work().expected())))),
+                  server.path()));
     }
-    return new ClusterCostModel("us", state, new WorkModel());
+    ClusterState.Builder loaded = ClusterState.builder();
+    servers
+        .values()
+        .forEach(each -> loaded.addServer(each.site(), each.region(), each.load(), each.path()));
+    return new ClusterCostModel("us", state.withServers(loaded.build().servers()), new WorkModel());
   }
 
   @Override
