@@ -82,5 +82,9 @@ Two more defects showed in the rehearsal, which had 60 servers of 300,000 rows u
 
 That rehearsal shows plans and answers, but no times: each server's probes see the other 59 as load, so estimates of scans were off by up to 3.5 times either way.
 
+## Estimates
+Five sources of 1 GB on disks of 60 MB/s (`up --workload archive --scale 1 --disk-mb-s 60`), with new nodes, steady conditions and a busy host. The median error was 16% for 15 month queries, and 8% for six
+scans and joins of whole tables. The first three month queries were 29 to 62% too low, and one later one was five times too high.
+
 ## What remains
 - One later export on the real sources kept the serial plan (12.7 s), for a reason that was not found. In another search the greedy choice was a full scan, and only a trial found the prediction.

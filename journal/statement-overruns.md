@@ -99,8 +99,26 @@ At scale 1, `FEWER_VALUES` exposed switches that made queries slower. 23 queries
 | A switch prices the risk of one key for each row | 72 | 10% | 1 |
 | A review keeps the [first decisions](switch-losses.md#keeping-started-statements) | 68 | 12% | 1 |
 
+Each chunk of a long scan repeats its groups (2.4 million rows for 49,000 customers), so their surplus counts only if the key is in storage order. A first run's estimate still omits that repetition.
+
 The remaining miss sends 770,000 keys where the statistics promise 1,800. The rows of that input are as expected, so nothing stops it. The gateway knows the number of distinct keys before it sends
 them; holding the statement on that number, and reporting it, was not built.
+
+## The goal at scale 1
+
+`statistics --sources 5 --scale 1 --layout SINGLE_NODE`, with the error in all tables at once. One run each on four cores, with answers checked. The limit is twice the time with right statistics plus 1 s.
+
+| Error | Of 76 queries, within the limit | Source time abandoned | Before the changes for distinct counts |
+|---|---|---|---|
+| `UNDERSTATED` | 76 | 0 | |
+| `WIDER` | 76 | 6.3% | 75; 14% |
+| `FEWER_VALUES` | 73 | 27% | 72, one of them over ten times; 12% |
+| `MORE_VALUES` | 76 | 17% | |
+| `SCAN_FAVORED` | 76 | 0.9% | |
+| `INDEX_FAVORED` | 76 | 0 | |
+
+No query took ten times as long. The goal of 2% of abandoned work holds only where the rows are right: most of the rest is statements with far too many keys, which a switch ends late.
+`WIDER` also removed the histograms, and a range without one was estimated at a single row. That was fixed after this run.
 
 ## Lock waits
 

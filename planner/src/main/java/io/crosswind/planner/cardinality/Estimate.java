@@ -31,7 +31,7 @@ public record Estimate(
   /** Keeps products of many estimates finite. */
   private static final double MAX_ROW_COUNT = 1e15;
 
-  /** Fewer groups may be those of one chunk, which each other chunk has repeated. */
+  /** Fewer keys cost little, however wrong their count is. */
   private static final double MIN_SURPLUS_GROUP_COUNT = 10_000;
 
   public Estimate {
@@ -124,6 +124,12 @@ public record Estimate(
     }
     Variable key =
         Collections.max(keys, comparingDouble(each -> countValues(each).distinctCount()));
+    // Each chunk of a long scan repeats the groups, unless their rows lie together.
+    StoredColumn stored = statistics.findStoredColumn(key);
+    if (cost.reads().stream().anyMatch(Cost.TableRead::isLongScan)
+        && (stored == null || !stored.isClustered())) {
+      return withRowCount(groupCount);
+    }
     ValueCounts values = countValues(key);
     double distinctCount = values.distinctCount() * groupCount / rowCount;
     statistics.raiseDistinctCount(key, distinctCount);

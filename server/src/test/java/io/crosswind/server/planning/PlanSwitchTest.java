@@ -280,6 +280,19 @@ class PlanSwitchTest {
         .matches(stage -> stage.work().expected().rowCount() > 100_000);
   }
 
+  @Test
+  void doesNotCountTheGroupsThatEachChunkRepeatsAsKeys() {
+    CostModel costModel = PlanFixtures.createCostModel(1);
+    startQuery("SELECT item, count(*) FROM sales GROUP BY 1", costModel);
+    double expectedCount = plan.stages().getLast().work().expected().rowCount();
+    List.of("near", "far1", "far2")
+        .forEach(server -> report(server, createProgress(State.FINISHED, 500_000, 3, 3)));
+
+    Plan reestimated = planSpace.reestimatePlan(plan, costModel, getProgress());
+    assertThat(reestimated.stages().getLast().work().expected().rowCount())
+        .isLessThan(2 * expectedCount);
+  }
+
   private static long countJoiningStatements(Plan plan) {
     return plan.stages().stream()
         .filter(stage ->
