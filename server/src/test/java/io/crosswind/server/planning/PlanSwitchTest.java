@@ -269,7 +269,7 @@ class PlanSwitchTest {
   void countsTheKeysOfAStatementByTheGroupsThatItHasShown() {
     CostModel costModel = PlanFixtures.createCostModel(1);
     startQuery(
-        "SELECT v.page, b.total FROM visits v JOIN (SELECT item, sum(amount) AS total FROM bills WHERE user_id < 50 GROUP BY 1) b ON v.hash_id = b.item",
+        "SELECT v.page, b.total FROM visits v JOIN (SELECT item, sum(amount) AS total FROM bills WHERE user_id = 50 GROUP BY 1) b ON v.hash_id = b.item",
         costModel);
     report("replica", createProgress(State.FINISHED, 900_000, 1, 1));
 
