@@ -68,6 +68,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Admission and overload
 
+- [A queue before the start](admission-start-queue.md)
 - [One delay controller in place of the throttles](admission-delay-controller.md)
 - [Herding and overload](admission-herding-and-overload.md)
 - [Binding a query to a replica late](admission-late-binding.md)

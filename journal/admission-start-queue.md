@@ -1,0 +1,48 @@
+# A queue before the start
+
+## Problem
+
+Every accepted query started at once. Nodes and links share their time, so later queries overtook earlier ones, and an underestimate made the *first* arrivals of an
+overload late: their estimates were the lowest. Five formulas corrected the predicted wait for that: large queries, their median age, transfers as backlog, the oldest stage at an overloaded resource, and copies.
+Every refusal by a resource also cost a plan.
+
+## Design
+
+An accepted query waits in its coordinator's `QueryQueue` until each node and link that it needs has capacity. A `WorkQueue` for each resource knows the charges and the rate at which they drain.
+The wait is the work ahead over that rate. Later arrivals barely change it, so it goes into the estimate, and an error of three times is still not late.
+
+| Question | Choice | Not built |
+|---|---|---|
+| Where is the queue? | At each coordinator. They publish their parts every 250 ms, and share the capacity equally. Servers keep the queue at their gateway, where a deep one lets scans merge. | One queue at the owner of a node or link. A grant would cost each query a round trip, a query needs several owners at once, and a link between regions has none. |
+| How many run? | Until their charges over their latencies add up to twice the capacity. Long queries and those that wait for sources count little. | A fixed count, which either idles on round trips or does not limit large queries. |
+| Unmeasured work | `SlowStart` stays. | Charging an upper quantile, which would refuse a first burst that takes 2 s. |
+| Refusal before planning | If each of the shape's last four plans would be refused. A query that passes is charged during its planning. | The last plan alone: placement varies. |
+
+`CoordinatorQueue`, `OperatorSlots` and the stall reports stay too. The package did not shrink: it has 48 named constants instead of 39, with the groups' limits.
+
+## What failed
+
+| Attempt | Result | Change |
+|---|---|---|
+| A node's capacity is its cores | `node_cpu` at 5x: estimates were 0.45 of the actual time. The models had split 0.63 s into 0.16 s of work and a slowdown of 4. | The capacity includes the slowdown: 0.86 at 10x. |
+| The latency is the sum of the phases | Four times too long for parallel stages, so nearly all large queries started at once: 5 of 45 and 6 of 52 late. | At most the plan's prediction |
+| Charges expire 5 s after their prediction; the rate is measured only while a query waits | Starved queries stopped counting, and the overload was forgotten: 12 of 65 late, up to 24 s. | On a contended node they count more and longer, and the rate is measured whenever the resource is full. |
+| A query starts at the latest `max_queue_ms` after its predicted time | That alone made it late. | Twice the prediction plus half of `max_queue_ms` |
+| Charging each reader of a shared result replaces the limit on a group's members | `SharedResultHeapTest` lost its node. | Both apply. |
+
+## Large queries on shared cores
+
+The load of bugs/bug-K18.md: 168 joins, sorts and windows in 14 s, with three nodes, three sources and the client on four cores of a busy machine. Every answer was right.
+
+| Version | Late of accepted | Refusals' median |
+|---|---|---|
+| Before | 1 of 31, 2 of 38, 2 of 39 | 0.26 s |
+| The queue, before the earlier latest start | 0 of 82, 4 of 83, 7 of 72, 0 of 81 | 0.09 to 0.18 s |
+
+Twice as many are answered, but the goal of 1% is missed. Each node believes that it has all four cores.
+
+## Bursts and herding
+
+Neither was changed. Three bursts of 200 `dashboard` queries, the first on a new cluster, had no refusal, ended after 3.9, 3.5 and 2.4 s on four cores, and had median estimate errors of 32, 29 and 25%.
+One run of `herding --replicas --layout central` on the same cores kept the primary's share within 10 points in 21 of 22 seconds after the slowdown, and in 18 of 22 without merged scans, with 0.06 and 0.02 switches a query.
+With merged scans the slowed primary kept its 75%, so the nodes were probably the bottleneck, and that run shows little.
