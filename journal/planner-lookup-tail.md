@@ -11,8 +11,8 @@ Logistics on undisturbed links: 336 ms, of which 272 are propagation, 14 analysi
 | Propagation, ms | Queries | Typical path |
 |---|---|---|
 | Up to 212 | 18% | One partitioned table, and perhaps one other |
-| 240 | 28% | Two partitioned tables: to the farthest region, to the second farthest, and back |
-| 272 | 30% | Three tables in three regions |
+| 240 | 26% | Two partitioned tables: to the farthest region, to the second farthest, and back |
+| 272 | 32% | Three tables in three regions |
 | 298 to 420 | 24% | Three or four levels |
 
 The rest is about 10 ms for each level: a round trip of 3 ms to the source, and the catalog checks around two or three statements on its one core. A site with a single statement has 5 ms.
