@@ -38,14 +38,17 @@ final class SpillRetry {
 
   private SpillRetry() {}
 
+  /** The time that the query has taken, and the time until its timeout. */
+  record Times(double elapsedSeconds, double remainingSeconds) {}
+
   /**
-   * Returns empty if passes cannot help. Throws {@code error} with the size that the query needs if
-   * {@link #MAX_PASS_COUNT} passes are too few.
+   * Returns empty if passes cannot help. Throws SQLSTATE 53100 with the size that the query needs if
+   * its passes would be too many, or would outlast its timeout.
    */
   static Optional<PlannedQuery> planInPasses(
-      QueryError error,
       QueryRequest request,
       ExecutionProgress progress,
+      Times times,
       CostModel costModel,
       Function<QueryRequest, PlannedQuery> planner) {
     InputBytes input = measureInputs(progress);
@@ -56,32 +59,64 @@ final class SpillRetry {
         || oldPassCount == MAX_PASS_COUNT) {
       return Optional.empty();
     }
-    double readCount = Math.max(input.readCount(), MIN_INPUT_FRACTION_OF_SPACE * spaceByteCount);
-    double passCount = PASS_GROWTH_FACTOR * oldPassCount;
-    if (oldPassCount == 1) {
-      double factor = input.confirmedCount() / readCount;
-      if (factor > MAX_PASS_COUNT) {
-        throw new QueryException(
-            SqlState.DISK_FULL,
-            "the query needs about %d MB of spill space on a node, more than %d passes with %d MB each: it filled that space with %.1f%% of its input (%s)"
-                .formatted(
-                    (long) (factor * spaceByteCount) >> 20,
-                    MAX_PASS_COUNT,
-                    (long) spaceByteCount >> 20,
-                    100 / factor,
-                    error.message()));
-      }
-      passCount = Math.ceil(PASS_MARGIN * input.likelyCount() / readCount);
-    }
+    int passCount =
+        oldPassCount == 1
+            ? countPasses(input, spaceByteCount)
+            : Math.min(PASS_GROWTH_FACTOR * oldPassCount, MAX_PASS_COUNT);
     PlannedQuery query =
-        planner.apply(
-            request.withOptions(
-                request.options().withPassCount((int) Math.clamp(passCount, 2, MAX_PASS_COUNT))));
-    return Optional.of(query)
-        .filter(_ -> query.plan().stages().stream().anyMatch(Stage::hasBarrier));
+        planner.apply(request.withOptions(request.options().withPassCount(passCount)));
+    if (query.plan().stages().stream().noneMatch(Stage::hasBarrier)) {
+      return Optional.empty();
+    }
+    if (oldPassCount == 1) {
+      checkDuration(input, spaceByteCount, passCount, query.prediction().seconds(), times);
+    }
+    return Optional.of(query);
   }
 
-  static InputBytes measureInputs(ExecutionProgress progress) {
+  static int countPasses(InputBytes input, double spaceByteCount) {
+    double factor = input.confirmedCount() / countFittingBytes(input, spaceByteCount);
+    if (factor > MAX_PASS_COUNT) {
+      throw createRefusal(factor, spaceByteCount, "more than %d passes".formatted(MAX_PASS_COUNT));
+    }
+    return (int)
+        Math.clamp(
+            Math.ceil(PASS_MARGIN * input.likelyCount() / countFittingBytes(input, spaceByteCount)),
+            2,
+            MAX_PASS_COUNT);
+  }
+
+  /** Throws if both the prediction and the rate of the failed plan exceed the timeout. */
+  static void checkDuration(
+      InputBytes input, double spaceByteCount, int passCount, double predictedSeconds, Times times) {
+    double factor = input.confirmedCount() / countFittingBytes(input, spaceByteCount);
+    double seconds = Math.min(predictedSeconds, passCount * factor * times.elapsedSeconds());
+    if (seconds > times.remainingSeconds()) {
+      throw createRefusal(
+          factor,
+          spaceByteCount,
+          "%d passes of about %.0f s together, which exceeds its timeout"
+              .formatted(passCount, seconds));
+    }
+  }
+
+  /** The last reports may be older than the failure. */
+  private static double countFittingBytes(InputBytes input, double spaceByteCount) {
+    return Math.max(input.readCount(), MIN_INPUT_FRACTION_OF_SPACE * spaceByteCount);
+  }
+
+  private static QueryException createRefusal(double factor, double spaceByteCount, String passes) {
+    return new QueryException(
+        SqlState.DISK_FULL,
+        "the query has filled a node's spill space of %d MB with %.1f%% of its input: it needs about %d MB on each node, or %s"
+            .formatted(
+                (long) spaceByteCount >> 20,
+                100 / Math.max(1, factor),
+                (long) (Math.max(1, factor) * spaceByteCount) >> 20,
+                passes));
+  }
+
+  private static InputBytes measureInputs(ExecutionProgress progress) {
     double readCount = 0;
     double likelyCount = 0;
     double confirmedCount = 0;
