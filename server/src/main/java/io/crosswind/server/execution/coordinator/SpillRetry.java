@@ -1,7 +1,6 @@
 package io.crosswind.server.execution.coordinator;
 
 import io.crosswind.planner.cost.CostModel;
-import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.plan.ExecutionProgress;
@@ -42,8 +41,8 @@ final class SpillRetry {
   record Times(double elapsedSeconds, double remainingSeconds) {}
 
   /**
-   * Returns empty if passes cannot help. Throws SQLSTATE 53100 with the size that the query needs if
-   * its passes would be too many, or would outlast its timeout.
+   * Returns empty if passes cannot help. Throws SQLSTATE 53100 with the size that the query needs
+   * if its passes would be too many, or would outlast its timeout.
    */
   static Optional<PlannedQuery> planInPasses(
       QueryRequest request,
@@ -88,7 +87,11 @@ final class SpillRetry {
 
   /** Throws if both the prediction and the rate of the failed plan exceed the timeout. */
   static void checkDuration(
-      InputBytes input, double spaceByteCount, int passCount, double predictedSeconds, Times times) {
+      InputBytes input,
+      double spaceByteCount,
+      int passCount,
+      double predictedSeconds,
+      Times times) {
     double factor = input.confirmedCount() / countFittingBytes(input, spaceByteCount);
     double seconds = Math.min(predictedSeconds, passCount * factor * times.elapsedSeconds());
     if (seconds > times.remainingSeconds()) {

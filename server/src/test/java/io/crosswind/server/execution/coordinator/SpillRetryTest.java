@@ -33,13 +33,14 @@ class SpillRetryTest {
   @Test
   void refusesPassesOnlyIfPredictionAndMeasuredRateBothExceedTheTimeout() {
     var input = new InputBytes(40e9, 800e9, 800e9);
-    assertThatThrownBy(
-            () -> SpillRetry.checkDuration(input, SPACE_BYTE_COUNT, 30, 22_000, new Times(35, 3_565)))
+    assertThatThrownBy(() ->
+            SpillRetry.checkDuration(input, SPACE_BYTE_COUNT, 30, 22_000, new Times(35, 3_565)))
         .hasMessageContaining("30 passes of about 21000 s");
-    assertThatCode(() -> {
-          SpillRetry.checkDuration(input, SPACE_BYTE_COUNT, 30, 3_000, new Times(35, 3_565));
-          SpillRetry.checkDuration(input, SPACE_BYTE_COUNT, 30, 22_000, new Times(5, 3_595));
-        })
+    assertThatCode(
+            () -> {
+              SpillRetry.checkDuration(input, SPACE_BYTE_COUNT, 30, 3_000, new Times(35, 3_565));
+              SpillRetry.checkDuration(input, SPACE_BYTE_COUNT, 30, 22_000, new Times(5, 3_595));
+            })
         .doesNotThrowAnyException();
   }
 }
