@@ -84,7 +84,10 @@ dense keys, and unrelated ones. No answer was wrong. On seed 61 the host was con
 | | After | 738, 475, 496 | 10.9, 11.3, 8.3 | 1,745, 1,038, 1,389 | 20.6, 4.8, 5.3 | 160, 75, 79 |
 
 **With CUBIC there was no gain, and whole tables became slower:** the slowest took 12.1 and 9.3 s, against 5.3 and 4.4 s. The likely cause is that a busy CUBIC connection shows a large window, which the next loss takes away,
-and that scans then had one or two parts. Page parts therefore ignore the measured window again, and no other part counts on more than 128 kB. That correction is not in the table.
+and that scans then had one or two parts. Page parts therefore ignore the measured window again, and no other part counts on more than 128 kB. That correction is not in the table, and its own effect is within the noise of the only check: four whole-table queries under CUBIC on congested links, on a very busy machine, took together 38.1 and 41.0 s
+at `28473069`, 34.3 and 24.5 s without the correction, and 29.7 and 26.7 s with it. That check did not reproduce the loss either, so its cause is unconfirmed.
+
+The goals are 400 ms and 4.5 with BBR, and 420 ms and 7 with CUBIC. They are missed. The slowest queries are now mostly whole tables, which a loaded one-core source must pack.
 
 ## What bounds the median
 
