@@ -56,14 +56,16 @@ final class TransactionClock {
         && !(table.isHeap() || traits.isPartitioned() || traits.isInheritanceParent());
   }
 
-  /** {@code condition} must imply that the table reads the clock. */
+  /** {@code condition} must imply that the table calls {@code now()}. */
   private static Optional<TableName> findTable(
       AnalyzedQuery query, Catalog catalog, Predicate<SourceTable> condition) {
     return query.tables().stream()
         .filter(name ->
             Optional.ofNullable(catalog.tables().get(name)).stream()
                 .filter(table ->
-                    PartitionSummary.of(table).traits().stream().anyMatch(TableTraits::readsClock))
+                    PartitionSummary.of(table).traits().stream()
+                        .anyMatch(
+                            traits -> traits.readsClock() || traits.clockDefinition() != null))
                 .flatMap(table -> table.partitions().stream())
                 .anyMatch(partition -> condition.test(partition.table())))
         .findFirst();
