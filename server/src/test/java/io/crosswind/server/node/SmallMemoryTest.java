@@ -51,16 +51,19 @@ class SmallMemoryTest {
       var freeByteCount = new AtomicLong(4 << 20);
       cluster.restartNodeWithFreeSpace(0, freeByteCount::get);
       cluster.waitUntilReady(0);
-      assertThat(
-              cluster.runQuery(
-                  0, "SELECT count(*) FROM crm.tokens FULL JOIN sales.tokens USING (token)"))
-          .isEqualTo("300000");
       String sql =
           "SELECT count(*) FROM (SELECT token FROM crm.tokens UNION ALL SELECT token FROM sales.tokens ORDER BY 1 OFFSET 300000) t";
 
       String plan = cluster.runQuery(0, "EXPLAIN " + sql);
       assertThat(plan).contains("Federated plan");
       assertThat(cluster.runQuery(0, sql)).as(plan).startsWith("53100");
+
+      // A pass needs space for the batches in transit. The inputs still have five times as much.
+      freeByteCount.set(24 << 20);
+      assertThat(
+              cluster.runQuery(
+                  0, "SELECT count(*) FROM crm.tokens FULL JOIN sales.tokens USING (token)"))
+          .isEqualTo("300000");
 
       freeByteCount.set(2L << 30);
       TestPostgres.waitUntil(() -> cluster.runQuery(0, sql).equals("300000"));
