@@ -24,3 +24,56 @@ nodes counted as down, and gateways moved, which started the logins again.
 | The configuration | Lookups by name were linear | Indexes |
 | The catalog | One merge for each import, with a cubic vote on the locale | A merge is followed by a pause of four times its duration |
 | Proofs | 50 reads a second at each source | 1,000 reads a second for each gateway, but at least five rounds |
+
+The changes were not timed apart. The limits on imports, connections, locks and samples apply from 17 databases at one address.
+
+## What failed
+
+- **Fixing the nodes first.** With shared probes alone, the start still collapsed: the imports starved the control connections, whose timeouts closed the sessions.
+- **Limiting only the first import.** A reload of the configuration made all databases poll at once. Sessions were lost, each imported again, and the
+  cluster did not recover. Every schema read of a reachable source now queues, as does a session's first proof, which plans its statement.
+- **A node that is healthy after a fixed minute.** A query over the partitions that were not yet imported refreshed all of them, which was the same storm.
+- **21 servers on the same three cores** never started, before or after the first two changes, because the limits are per address. It was not tried again.
+
+## Result
+
+Three nodes and three servers of 334 databases, all on three cores of a shared machine, with `trust_values`. Each database has three tables. Node CPU excludes the compilers.
+Two runs; a full test suite ran on all cores during the second.
+
+| | First | Second |
+|---|---|---|
+| All nodes healthy | 152 s | 227 s |
+| CPU time of the sources until each was read once | 232 s | 286 s |
+| Idle, each node | 7.6% of a core | 6.2% |
+| Idle, all sources together | 14% | 15% |
+| Idle control traffic for each directed pair of nodes | 19 kbit/s | 21 kbit/s |
+| Source connections; platform threads and live heap of a node | 2,000; 89; 295 MB | |
+| Node CPU of a pruned lookup, after 1,500 to 3,000 of them | 15.7 ms | 18.7 ms |
+
+With 20 sources and proofs, the first 6,000 lookups took 14 ms each. A start needs about 0.25 s of the sources' CPU time for each database, mostly to plan catalog queries,
+so one minute needs four cores at the servers. That was not run.
+
+## What still grows
+
+- **Proofs.** Without `trust_values`, one client's pruned lookup took 0.7 s, with 0.5 s of CPU time at the nodes and 1.2 s at the sources. That is inherent in
+  [confirming each proof](catalog-proof-batches.md). With 16 clients it took 10 s and one failed, probably because each query asks each late source alone. Repeating the batch instead would bound that.
+- **Slots are per database.** A lookup in all of 300 partitions started 100 statements on half a core, and 28 of 30 failed with timeouts of control connections. That was before samples were shared and logins
+  reduced, and was not repeated. One queue for each server would fix it.
+- **The heap** is mostly histograms: 0.1 MB for each table of five columns.
+- **Bulk connections** between nodes are still opened at the start. There are 14 for each peer, whatever the number of sources.
+
+## The CPU time of a query
+
+Twenty sources with proofs, three nodes, eight clients, C1 only so that no warm-up is measured. Milliseconds on all nodes in two alternating runs:
+
+| | 0.3.0 | `28473069` | With these changes |
+|---|---|---|---|
+| Pruned lookup | 16.8, 17.2 | 16.3, 12.7 | 15.5, 17.0 |
+| Join of five tables | 29.4, 27.6 | 29.1, 25.9 | 29.6, 24.7 |
+| Lookup in all partitions | 41.5, 38.6 | 55.6, 47.6 | 53.3, 50.7 |
+
+So small fleets gained nothing. Only the last row has risen since 0.3.0, by about 30%, at the sources too; one count had 24% more proof reads, and the rest is unexplained.
+With C2, `28473069` took 10 ms for the lookup, 15 for the join, 0.2 to 0.4 for each further partition, and 2 for a cache hit.
+
+The lookup's profile is still [flat](cpu-per-query.md): Raft 19%, planning 14%, the exchange 9%, garbage collection 7%, statements 5%, proofs 4%. The kernel has 16%, or 1.7 ms, which
+is about the floor for this pattern of messages and log writes. Reusing whole plans would save at most 14%, so 3.5 ms needs fewer log entries and fewer threads as well. None of the three was built.
