@@ -4,8 +4,8 @@
 
 With a database for each branch, a fleet has 1,000 sources on a few servers. Almost every background task ran for each source, and
 read something that grows with the sources: all backends of the server, all its locks, or all servers of the cluster. Both costs were
-quadratic. With three nodes and 1,000 sources on three shared cores, the cluster was not healthy after three minutes: logins timed out,
-nodes counted as down, and gateways moved, which started the logins again.
+quadratic. With three nodes and 1,000 sources on three shared cores, `28473069` had imported about 150 of them after three and a half minutes:
+thousands of logins timed out, sessions were lost, and their logins and imports started again.
 
 ## What grew with the fleet
 
@@ -33,6 +33,8 @@ The changes were not timed apart. The limits on imports, connections, locks and 
 - **Limiting only the first import.** A reload of the configuration made all databases poll at once. Sessions were lost, each imported again, and the
   cluster did not recover. Every schema read of a reachable source now queues, as does a session's first proof, which plans its statement.
 - **A node that is healthy after a fixed minute.** A query over the partitions that were not yet imported refreshed all of them, which was the same storm.
+- **A shortcut that was narrower than its condition.** `TransactionClock` skipped tables whose summary had no `readsClock`, but one caller asks for `clockDefinition`.
+  That gave a wrong answer, which `TransactionTimeTest` caught.
 - **21 servers on the same three cores** never started, before or after the first two changes, because the limits are per address. It was not tried again.
 
 ## Result
