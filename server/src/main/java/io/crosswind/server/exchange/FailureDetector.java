@@ -158,7 +158,7 @@ public final class FailureDetector {
     long latenessMillis = nowMillis - peer.arrivalMillis - peer.intervalMillis;
     peer.arrivalMillis = nowMillis;
     peer.jitter.recordSample(latenessMillis);
-    if (latenessMillis >= MIN_RETRANSMISSION_MILLIS) {
+    if (latenessMillis >= MIN_RETRANSMISSION_MILLIS && latenessMillis < MAX_JITTER_MILLIS) {
       peer.lateCount = peer.countLateHeartbeats() + 1;
       peer.lateMillis = nowMillis;
     }

@@ -53,6 +53,9 @@ public final class Node implements AutoCloseable {
   /** Long enough for the other nodes to learn of the drain and stop sending new stages. */
   private static final Duration MIN_DRAIN_TIME = Duration.ofMillis(500);
 
+  /** Covers a change of the leader, and the successors' logins. */
+  private static final Duration MAX_HANDOVER_TIME = Duration.ofSeconds(4);
+
   private static final double DEFAULT_SPOOL_HEAP_FRACTION = 0.25;
 
   private volatile ClusterConfig config;
@@ -291,6 +294,11 @@ public final class Node implements AutoCloseable {
     cluster.beginDrain();
     long deadlineNanos = System.nanoTime() + drainTimeout.toNanos();
     Uninterruptibles.sleepUninterruptibly(MIN_DRAIN_TIME);
+    long handoverDeadlineNanos =
+        System.nanoTime() + Math.min(MAX_HANDOVER_TIME.toNanos(), drainTimeout.toNanos());
+    while (isHandingOverServers() && System.nanoTime() - handoverDeadlineNanos < 0) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+    }
     while (!(coordinator.isIdle() && worker.isIdle() && clients.isIdle())
         && System.nanoTime() - deadlineNanos < 0) {
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
@@ -300,5 +308,14 @@ public final class Node implements AutoCloseable {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  /** Until its servers have moved, other nodes still send this one their stages. */
+  private boolean isHandingOverServers() {
+    Membership membership = cluster.getMembership();
+    return !gateway.listOwnedServers().isEmpty()
+        && cluster.getQueryLog().hasQuorum()
+        && membership.listNodes().stream()
+            .anyMatch(node -> membership.isAlive(node.id()) && !membership.isDraining(node.id()));
   }
 }

@@ -37,6 +37,7 @@ final class ClientConnection {
       SessionRegistry sessions,
       Supplier<Optional<String>> drainReason,
       Semaphore sessionSlots,
+      CancellationToken drain,
       CancellationToken shutdown,
       @Nullable SSLContext tlsContext) {}
 
@@ -113,7 +114,7 @@ final class ClientConnection {
               new BinaryFormat(services.dispatcher().getEvaluator()));
       boolean isOpen = true;
       while (isOpen) {
-        isOpen = protocol.processMessage(takeMessage(messages, session));
+        isOpen = protocol.processMessage(takeMessage(messages, session, activity));
       }
     } finally {
       services.cancelRegistry().removeSession(key);
@@ -121,9 +122,15 @@ final class ClientConnection {
     }
   }
 
-  private FrontendMessage takeMessage(MessageQueue messages, Session session) throws IOException {
+  private FrontendMessage takeMessage(
+      MessageQueue messages, Session session, SessionActivity activity) throws IOException {
     if (session.getObjects().hasUnreadRows()) {
       socket.setTimeout(ClientSocket.READ_STALL_TIMEOUT);
+    } else if (activity.isIdle()) {
+      // A pool would keep this connection, and have each of its queries refused until the exit.
+      try (var _ = services.drain().onCancel(() -> messages.endWithError(SHUTDOWN))) {
+        return messages.takeMessage();
+      }
     }
     FrontendMessage message = messages.takeMessage();
     socket.clearTimeout();

@@ -58,7 +58,13 @@ public final class PgWireServer implements AutoCloseable {
             membership::findDrainReason,
             new Semaphore(MAX_SESSION_COUNT),
             new CancellationToken(),
+            new CancellationToken(),
             tlsContext);
+    membership.addListener(() -> {
+      if (membership.isStopping()) {
+        services.drain().cancel(ClientConnection.SHUTDOWN);
+      }
+    });
     try {
       listener = new ServerSocket(address.getPort(), LISTEN_BACKLOG, address.getAddress());
     } catch (IOException failure) {

@@ -68,6 +68,11 @@ final class SessionActivity implements SessionRegistry.LocalSession {
             last.statementTime());
   }
 
+  /** Returns whether the session is between requests, and outside a transaction block. */
+  boolean isIdle() {
+    return activity.state().equals("idle");
+  }
+
   @Override
   public SessionReport getReport() {
     return new SessionReport(

@@ -38,7 +38,7 @@ class DownloadDrainTest {
 
   @Test
   void repeatsAnExportThatStartsDuringItsGatewaysDrainAndOutlastsIt() throws Exception {
-    try (TestCluster cluster = TestCluster.startUnshared(3);
+    try (TestCluster cluster = TestCluster.startWithoutStandbys(3);
         var client = new ApiClient(cluster, 0, "root", "");
         Connection connection = cluster.connect(0, "root");
         PostgresConnection gate = cluster.getSource().openConnection("sales");

@@ -3,15 +3,19 @@ package io.crosswind.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosswind.server.local.process.PostgresInstallation;
+import io.crosswind.server.postgres.TestPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 
 class DrainingLoginTest {
   @Test
-  void libpqMovesOnToItsNextHost() throws SQLException {
+  void libpqMovesOnToItsNextHostAndPoolsDropIdleConnections() throws SQLException {
     try (TestCluster cluster = TestCluster.startUnshared(2);
-        Connection earlier = cluster.connect(1, "root")) {
+        Connection earlier = cluster.connect(1, "root");
+        Connection inTransaction = cluster.connect(1, "root")) {
+      inTransaction.setAutoCommit(false);
+      TestCluster.queryRows(inTransaction, "SHOW TimeZone");
       cluster.getCluster(1).beginDrain();
 
       String output =
@@ -25,7 +29,16 @@ class DrainingLoginTest {
 
       assertThat(output.strip()).isEqualTo(Integer.toString(cluster.getNode(0).sqlPort()));
       assertThat(cluster.runQuery(1, "SELECT 1")).startsWith("57P03").contains("shutting down");
-      assertThat(earlier.isClosed()).isFalse();
+      TestPostgres.waitUntil(() -> !isValid(earlier));
+      assertThat(inTransaction.isValid(0)).isTrue();
+    }
+  }
+
+  private static boolean isValid(Connection connection) {
+    try {
+      return connection.isValid(0);
+    } catch (SQLException failure) {
+      throw new AssertionError(failure);
     }
   }
 }

@@ -118,6 +118,15 @@ public final class TestCluster implements AutoCloseable {
     return startCluster(nodeCount, false);
   }
 
+  /** Like {@link #startUnshared}, with a budget that has no room for standby gateways. */
+  static TestCluster startWithoutStandbys(int nodeCount) throws IOException {
+    return new TestCluster(
+        nodeCount,
+        false,
+        "",
+        config -> config.replace("/sales'}", "/sales', max_connections: 15}"));
+  }
+
   /** Starts one node for one test, with the sections of its configuration changed. */
   public static TestCluster startWithConfig(UnaryOperator<String> configChange) throws IOException {
     return new TestCluster(1, false, "", configChange);

@@ -1,6 +1,6 @@
 package io.crosswind.server.cluster.gateway;
 
-import com.google.common.collect.Maps;
+import io.crosswind.server.cluster.gateway.GatewayMovePolicy.Condition;
 import io.crosswind.server.cluster.membership.GatewayTable;
 import io.crosswind.server.cluster.membership.GossipMembership;
 import io.crosswind.server.cluster.membership.NodeStatus;
@@ -9,16 +9,11 @@ import io.crosswind.server.cluster.querylog.Command;
 import io.crosswind.server.cluster.querylog.LeaderTasks;
 import io.crosswind.server.cluster.querylog.LogService;
 import io.crosswind.server.config.NodeConfig;
-import io.crosswind.server.config.ServerConfig;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,26 +21,11 @@ import org.slf4j.LoggerFactory;
 public final class GatewayAssigner {
   private static final Logger LOGGER = LoggerFactory.getLogger(GatewayAssigner.class);
 
-  /** A move may discard a snapshot that is younger than this. */
-  private static final Duration MAX_DISCARDED_SNAPSHOT_AGE = Duration.ofSeconds(1);
-
-  /** A server that always has long statements goes to its best gateway after this long. */
-  private static final Duration MAX_MOVE_DELAY = Duration.ofMinutes(30);
-
-  /** How long a move from a healthy gateway waits for the successor to log in. */
-  private static final Duration MAX_LOGIN_DELAY = Duration.ofSeconds(3);
-
-  /** A reported age is up to this old when it arrives. */
-  private static final Duration SNAPSHOT_AGE_TOLERANCE = Duration.ofMillis(300);
-
   private final ClusterState state;
   private final GossipMembership membership;
   private final LogService log;
-  private final Map<String, Long> moveDueNanos = new HashMap<>();
-  private final Map<String, Long> drainStartNanos = new HashMap<>();
-
-  /** The inputs of the last plan, if it moved no server. */
-  private List<Object> settledInputs = List.of();
+  private final GatewayMovePolicy policy =
+      new GatewayMovePolicy(new MembershipView(), System::nanoTime);
 
   public GatewayAssigner(ClusterState state, GossipMembership membership, LogService log) {
     this.state = state;
@@ -66,30 +46,8 @@ public final class GatewayAssigner {
                     node,
                     membership.hasBeenHealthyFor(node.id(), LeaderTasks.MIN_STABLE_UPTIME)))
             .toList();
-    drainStartNanos.keySet().removeIf(node -> !membership.isDraining(node));
-    List<ServerConfig> servers = membership.getConfig().listServers();
     GatewayTable current = state.getGateways();
-    List<Object> inputs = List.of(current, servers, candidates);
-    if (inputs.equals(settledInputs)) {
-      return;
-    }
-    GatewayTable ideal = GatewayPlanner.planGateways(current, servers, candidates, Set.of());
-    settledInputs = ideal.version() == current.version() ? inputs : List.of();
-    Set<String> movingServers =
-        Maps.difference(current.assignments(), ideal.assignments()).entriesDiffering().keySet();
-    moveDueNanos.keySet().retainAll(movingServers);
-    if (ideal.version() == current.version()) {
-      return;
-    }
-    Set<String> busyServers =
-        movingServers.stream()
-            .filter(server ->
-                mustStay(
-                    server,
-                    Objects.requireNonNull(current.assignments().get(server)).node(),
-                    Objects.requireNonNull(ideal.assignments().get(server)).node()))
-            .collect(Collectors.toSet());
-    GatewayTable next = GatewayPlanner.planGateways(current, servers, candidates, busyServers);
+    GatewayTable next = policy.planMoves(current, membership.getConfig().listServers(), candidates);
     if (next.version() != current.version()
         && log.commitCommand(new Command.AssignGateways(next)).isAccepted()) {
       LOGGER.info(
@@ -113,56 +71,47 @@ public final class GatewayAssigner {
         status.map(known -> known.role().connectedServers()).orElse(Set.of()));
   }
 
-  /**
-   * A move to a standby gateway ends no snapshot, so a suspicion suffices for it. Any other move
-   * can fail a query, and is not made on a suspicion.
-   */
-  private boolean mustStay(String server, String gateway, String successor) {
-    boolean isSuccessorConnected =
-        membership.allowsStandbyGateway(server) && membership.isConnected(successor, server);
-    if (!membership.isAlive(gateway) || membership.isDraining(gateway)) {
-      return !isSuccessorConnected && isBusy(server, gateway);
+  private final class MembershipView implements GatewayMovePolicy.ClusterView {
+    @Override
+    public Condition getCondition(String node) {
+      if (membership.isDraining(node)) {
+        // The local node's published status can trail its drain.
+        return membership
+                .findStatus(node)
+                .filter(status -> status.role().isStopping() || !status.role().isDraining())
+                .isPresent()
+            ? Condition.STOPPING
+            : Condition.FAULTY;
+      }
+      if (!membership.isAlive(node)) {
+        return Condition.DOWN;
+      }
+      return membership.isImpaired(node) ? Condition.IMPAIRED : Condition.HEALTHY;
     }
-    if (membership.isImpaired(gateway)) {
-      return !isSuccessorConnected;
-    }
-    long dueNanos = moveDueNanos.computeIfAbsent(server, _ -> System.nanoTime());
-    return isBusy(server, gateway)
-        || (membership.allowsStandbyGateway(server)
-            && !isSuccessorConnected
-            && System.nanoTime() - dueNanos < MAX_LOGIN_DELAY.toNanos());
-  }
 
-  /**
-   * A new gateway ends the old one's snapshots, so a move waits for those that can still be used.
-   */
-  private boolean isBusy(String server, String gateway) {
-    long nowNanos = System.nanoTime();
-    if (membership.isDraining(gateway)) {
-      // Short statements from after the drain began would keep the server here until the node
-      // exits.
-      long drainNanos = drainStartNanos.computeIfAbsent(gateway, _ -> nowNanos);
-      return membership
-              .findStatus(gateway)
-              .filter(status -> status.role().isStopping() || !status.role().isDraining())
-              .isPresent()
-          && nowNanos - drainNanos
-              < TimeUnit.MILLISECONDS.toNanos(membership.getConfig().limits().drainTimeoutMs())
-          && membership
-              .findSnapshotStartNanos(gateway, server)
-              .filter(startNanos ->
-                  startNanos - drainNanos < SNAPSHOT_AGE_TOLERANCE.toNanos()
-                      || nowNanos - startNanos > MAX_DISCARDED_SNAPSHOT_AGE.toNanos())
-              .isPresent();
+    @Override
+    public boolean allowsStandbyGateway(String server) {
+      return membership.allowsStandbyGateway(server);
     }
-    long dueNanos = moveDueNanos.computeIfAbsent(server, _ -> nowNanos);
-    return membership
-        .findSnapshotStartNanos(gateway, server)
-        .filter(startNanos ->
-            membership.isAlive(gateway)
-                ? nowNanos - startNanos > MAX_DISCARDED_SNAPSHOT_AGE.toNanos()
-                    && nowNanos - dueNanos < MAX_MOVE_DELAY.toNanos()
-                : membership.isWorthWaitingFor(gateway, startNanos))
-        .isPresent();
+
+    @Override
+    public boolean isConnected(String node, String server) {
+      return membership.isConnected(node, server);
+    }
+
+    @Override
+    public Optional<Long> findSnapshotStartNanos(String node, String server) {
+      return membership.findSnapshotStartNanos(node, server);
+    }
+
+    @Override
+    public boolean isWorthWaitingFor(String node, long workStartNanos) {
+      return membership.isWorthWaitingFor(node, workStartNanos);
+    }
+
+    @Override
+    public Duration getDrainTimeout() {
+      return Duration.ofMillis(membership.getConfig().limits().drainTimeoutMs());
+    }
   }
 }

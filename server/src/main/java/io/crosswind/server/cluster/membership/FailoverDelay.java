@@ -8,7 +8,7 @@ import java.util.List;
  * How long to wait for a node that counts as down before its work is given up. The wait never
  * exceeds the work at stake, so it at most doubles the cost of a real failure.
  */
-final class FailoverDelay {
+public final class FailoverDelay {
   /** The silence after which the exchange reports a node as unreachable. */
   private static final Duration DETECTION_TIME = Duration.ofMillis(2_500);
 
@@ -27,7 +27,7 @@ final class FailoverDelay {
    * @param workTime from the start of the work until the node was reported as unreachable
    * @param hasClosed whether the node closed its connections instead of falling silent
    */
-  static Duration computeDelay(Duration workTime, boolean hasClosed) {
+  public static Duration computeDelay(Duration workTime, boolean hasClosed) {
     Duration atStake = hasClosed ? workTime : workTime.minus(DETECTION_TIME);
     return atStake.compareTo(MIN_WORK_TIME) < 0
         ? Duration.ZERO

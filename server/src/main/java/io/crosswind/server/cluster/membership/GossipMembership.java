@@ -290,6 +290,11 @@ public final class GossipMembership implements Membership {
     notifyListeners();
   }
 
+  @Override
+  public boolean isStopping() {
+    return isStopping;
+  }
+
   public void beginDrain() {
     isStopping = true;
     notifyListeners();

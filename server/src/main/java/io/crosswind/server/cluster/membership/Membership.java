@@ -43,6 +43,11 @@ public interface Membership {
    */
   boolean isDraining(String node);
 
+  /** Returns whether this node drains because it is shutting down. */
+  default boolean isStopping() {
+    return false;
+  }
+
   /** Checks the disk now, after an I/O error. Blocks. */
   default void checkDisk() {}
 

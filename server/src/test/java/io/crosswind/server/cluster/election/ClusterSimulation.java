@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * deliver in order and repair a loss by a retransmission, as TCP does. Votes follow Raft's rules
  * for logs of equal length. The first three nodes are the voters, and the first starts as leader.
  */
-final class ClusterSimulation {
+public final class ClusterSimulation {
   private static final int TICK_MILLIS = 250;
   private static final long MIN_RETRANSMISSION_MILLIS = 200;
   private static final int VOTER_COUNT = 3;
@@ -40,14 +41,14 @@ final class ClusterSimulation {
     }
   }
 
-  final SplittableRandom random;
-  final List<SimulatedNode> nodes = new ArrayList<>();
+  public final SplittableRandom random;
+  public final List<SimulatedNode> nodes = new ArrayList<>();
   final NavigableMap<Long, String> leadersByTerm = new TreeMap<>(Map.of(1L, "n0"));
   final Set<String> everSuspectedNodes = new HashSet<>();
   final Set<String> everSlowNodes = new HashSet<>();
   int campaignCount;
-  double lossProbability;
-  int meanLatenessMillis;
+  public double lossProbability;
+  public int meanLatenessMillis;
 
   private final Queue<Event> events =
       new PriorityQueue<>(
@@ -56,9 +57,9 @@ final class ClusterSimulation {
   private long nowMillis;
   private long eventCount;
 
-  final class SimulatedNode {
-    final String id;
-    FailureDetector.Verdict verdict = new FailureDetector.Verdict(Set.of(), Set.of());
+  public final class SimulatedNode {
+    public final String id;
+    public FailureDetector.Verdict verdict = new FailureDetector.Verdict(Set.of(), Set.of());
     @Nullable String leader = "n0";
 
     private final int index;
@@ -66,6 +67,7 @@ final class ClusterSimulation {
     private final ElectionTimer timer =
         new ElectionTimer(() -> TimeUnit.MILLISECONDS.toNanos(nowMillis));
     private final Map<String, Boolean> leaderlessByNode = new HashMap<>();
+    private final Map<String, Long> heardMillisByNode = new HashMap<>();
     private List<String> announcedOverdueNodes = List.of();
     private long term = 1;
     private long votedTerm = 1;
@@ -78,8 +80,16 @@ final class ClusterSimulation {
       detector = new FailureDetector(id, () -> nowMillis);
     }
 
-    void pauseFor(int millis) {
+    public void pauseFor(int millis) {
       resumeMillis = Math.max(resumeMillis, nowMillis + millis);
+    }
+
+    public long getSilenceMillis(String node) {
+      return node.equals(id) ? 0 : nowMillis - heardMillisByNode.getOrDefault(node, 0L);
+    }
+
+    public boolean isRunning() {
+      return nowMillis >= resumeMillis;
     }
 
     private void scheduleTick(long dueMillis) {
@@ -117,6 +127,7 @@ final class ClusterSimulation {
             () -> {
               peer.detector.recordHeartbeat(
                   id, TICK_MILLIS, links[index][peer.index].rttMillis, report);
+              peer.heardMillisByNode.put(id, nowMillis);
               peer.leaderlessByNode.put(id, isLeaderless);
               if (leaderTerm >= peer.term) {
                 peer.term = leaderTerm;
@@ -193,7 +204,7 @@ final class ClusterSimulation {
     }
   }
 
-  ClusterSimulation(int seed) {
+  public ClusterSimulation(int seed) {
     random = new SplittableRandom(seed);
     int nodeCount = random.nextInt(3, 8);
     links = new SimulatedLink[nodeCount][nodeCount];
@@ -211,16 +222,33 @@ final class ClusterSimulation {
     }
   }
 
+  public long getNowMillis() {
+    return nowMillis;
+  }
+
+  /** Returns the leader of the latest term if it runs, and hears a majority of the voters. */
+  public Optional<SimulatedNode> findActiveLeader() {
+    return nodes.stream()
+        .filter(node -> node.id.equals(leadersByTerm.lastEntry().getValue()) && node.isRunning())
+        .filter(node ->
+            nodes.stream()
+                    .limit(VOTER_COUNT)
+                    .filter(voter -> node.getSilenceMillis(voter.id) < 1_000)
+                    .count()
+                > VOTER_COUNT / 2)
+        .findFirst();
+  }
+
   List<SimulatedNode> listOtherNodes(SimulatedNode node) {
     return nodes.stream().filter(other -> !other.equals(node)).toList();
   }
 
-  void cutLink(SimulatedNode first, SimulatedNode second) {
+  public void cutLink(SimulatedNode first, SimulatedNode second) {
     links[first.index][second.index].isCut = true;
     links[second.index][first.index].isCut = true;
   }
 
-  void runFor(long millis) {
+  public void runFor(long millis) {
     long endMillis = nowMillis + millis;
     while (events.element().dueMillis() < endMillis) {
       Event event = events.remove();

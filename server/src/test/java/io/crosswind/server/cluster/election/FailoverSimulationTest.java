@@ -67,6 +67,23 @@ class FailoverSimulationTest {
   }
 
   @Test
+  void earlierOutagesDoNotDelayASuspicion() {
+    runSchedules(
+        200,
+        cluster -> {
+          cluster.runFor(SETTLING_MILLIS);
+          SimulatedNode node = cluster.nodes.getLast();
+          for (int outage = 0; outage < 2; outage++) {
+            node.pauseFor(4_000);
+            cluster.runFor(6_000);
+          }
+          node.pauseFor(4_000);
+          cluster.runFor(1_000);
+          assertThat(cluster.nodes.getFirst().verdict.suspectedNodes()).containsExactly(node.id);
+        });
+  }
+
+  @Test
   void findsANodeThatRunsForATenthOfEachSecond() {
     runSchedules(
         500,
