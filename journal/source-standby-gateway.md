@@ -32,7 +32,10 @@ Only the last was built.
 
 ## Costs and limits
 - 4 more idle connections for each source. With a configured `max_connections` they come out of it.
-- Shared servers, budgets under 12, replicas and poolers have no standby, and fail over as before.
+- On a shared server the standbys' connections are set aside before the rest is divided, and the ledger counts a source's
+  sessions as one claim. It recognizes them by their tags: a source's name would not fit in the 63 bytes of `application_name`.
+- Budgets under 12 have no standby, because its 2 connections would cost a fifth or more of the workers at all times, to save 2 s of a
+  failure. Replicas have none, because a suspicion already moves their queries to another copy. Poolers have an unknown size.
 - Spreading a region of more than 4 servers over links of up to 1.5 times the shortest was not measured.
 - The standby also holds [long queries' snapshots](execution-checkpoints.md).
 

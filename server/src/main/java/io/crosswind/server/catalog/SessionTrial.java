@@ -42,7 +42,13 @@ final class SessionTrial {
             server,
             config.security(),
             new SourceDriver.Ownership(
-                clusterId, nodeKey, Set.of(nodeKey), 1, SourceDriver.Mode.SOLE_GATEWAY, Set.of()),
+                clusterId,
+                nodeKey,
+                Set.of(nodeKey),
+                1,
+                SourceDriver.Mode.SOLE_GATEWAY,
+                Set.of(),
+                Set.of()),
             new ConnectionBudget.Settings(1, ConnectionBudget.MIN_SESSION_CONNECTION_COUNT),
             new SpoolFactory(
                 Path.of(System.getProperty("java.io.tmpdir")), MAX_SPOOL_BYTE_COUNT, 0))) {

@@ -40,8 +40,11 @@ public record ConnectionBudget(
   /** From this budget on, one connection is left for a takeover. */
   private static final int MIN_BUDGET_WITH_SPARE = 8;
 
-  /** From this budget on, a source that has the server to itself has a standby gateway. */
+  /** From this budget on, sources can have standby gateways. */
   private static final int MIN_BUDGET_WITH_STANDBY = 12;
+
+  /** Half of PostgreSQL's default {@code max_connections}. */
+  private static final int DEFAULT_SERVER_BUDGET = 50;
 
   /** With three workers, a schema import and a long statement do not block all lookups. */
   private static final int MAX_STANDBY_CONNECTION_COUNT = 4;
@@ -52,8 +55,17 @@ public record ConnectionBudget(
    * @param sessionCount how many sources and replicas have its address. Their shares are kept free
    *     while they are not connected.
    * @param maxConnections the lowest {@code max_connections} among them, or null if none is set
+   * @param hasStandbys whether several sources leave room for their standby gateways
    */
-  public record Settings(int sessionCount, @Nullable Integer maxConnections) {
+  public record Settings(int sessionCount, @Nullable Integer maxConnections, boolean hasStandbys) {
+    public Settings(int sessionCount, @Nullable Integer maxConnections) {
+      this(sessionCount, maxConnections, false);
+    }
+
+    public Settings withStandbys(boolean hasStandbysNow) {
+      return new Settings(sessionCount, maxConnections, hasStandbysNow);
+    }
+
     /** Returns the settings of a server that both describe. */
     public Settings merge(Settings other) {
       return new Settings(
@@ -71,9 +83,11 @@ public record ConnectionBudget(
       return sessionCount > MANY_SESSION_COUNT;
     }
 
-    /** Returns whether a server of sufficient size would have a standby gateway. */
+    /** Returns whether a server of PostgreSQL's default size would have standby gateways. */
     public boolean allowsStandby() {
-      return sessionCount == 1 && getMaxSessionConnections() >= MIN_BUDGET_WITH_STANDBY;
+      return computeStandbyCount(
+              Objects.requireNonNullElse(maxConnections, DEFAULT_SERVER_BUDGET), sessionCount)
+          > 0;
     }
 
     /** Returns the most that one session could get from a server of any size. */
@@ -88,8 +102,24 @@ public record ConnectionBudget(
    * @param reservedCount the most connections that it has until it publishes a higher number
    * @param demandCount how many it could use; 0 until it has been admitted
    * @param maxConnections see {@link Settings}
+   * @param siblingCount what the source's smaller sessions on other nodes have reserved
    */
-  public record Claim(int reservedCount, int demandCount, @Nullable Integer maxConnections) {
+  public record Claim(
+      int reservedCount, int demandCount, @Nullable Integer maxConnections, int siblingCount) {
+    public Claim(int reservedCount, int demandCount, @Nullable Integer maxConnections) {
+      this(reservedCount, demandCount, maxConnections, 0);
+    }
+
+    /** Returns the claim of one source, of which this and {@code other} are two nodes' sessions. */
+    public Claim merge(Claim other) {
+      Claim larger = reservedCount >= other.reservedCount ? this : other;
+      return new Claim(
+          larger.reservedCount,
+          Math.max(demandCount, other.demandCount),
+          larger.maxConnections,
+          siblingCount + other.siblingCount + Math.min(reservedCount, other.reservedCount));
+    }
+
     public boolean isAdmitted() {
       return demandCount > 0;
     }
@@ -123,14 +153,28 @@ public record ConnectionBudget(
 
   /** Returns the connections of a standby gateway, or 0 if the budget has no room for one. */
   public int getStandbyCount() {
-    return allowsLending && getSessionCount() == 1 && getTotalCount() >= MIN_BUDGET_WITH_STANDBY
-        ? Math.min(MAX_STANDBY_CONNECTION_COUNT, getTotalCount() / 4)
+    return allowsLending
+            && getSessionCount() == settings.sessionCount()
+            && (getSessionCount() == 1 || settings.hasStandbys())
+        ? computeStandbyCount(getTotalCount(), getSessionCount())
         : 0;
   }
 
   /** Returns the limit for all nodes' sessions with a source that has a standby gateway. */
   public int getSourceLimit() {
-    return Math.min(getUsableCount(), getSessionLimit() + getStandbyCount());
+    return getSessionCount() == 1
+        ? Math.min(getUsableCount(), getSessionLimit() + getStandbyCount())
+        : getUnreservedCount() + getStandbyCount();
+  }
+
+  /**
+   * Returns a gateway's target while other nodes have reserved {@code siblingCount} connections for
+   * its source. It leaves room for its standby, or for its predecessor if that has more.
+   */
+  public int getGatewayTargetCount(int siblingCount) {
+    return getSessionCount() > 1 && siblingCount <= getStandbyCount()
+        ? getTargetCount()
+        : Math.min(getTargetCount(), getSourceLimit() - Math.max(getStandbyCount(), siblingCount));
   }
 
   public int getMaxSessionCount() {
@@ -184,7 +228,10 @@ public record ConnectionBudget(
     return getUsableCount()
         - (getSessionCount() - 1 - otherClaims.size()) * guaranteedCount
         - otherClaims.stream()
-            .mapToInt(claim -> Math.max(guaranteedCount, claim.reservedCount()))
+            .mapToInt(claim ->
+                Math.max(
+                    guaranteedCount,
+                    claim.reservedCount() + Math.max(0, claim.siblingCount() - getStandbyCount())))
             .sum();
   }
 
@@ -206,8 +253,19 @@ public record ConnectionBudget(
     return Math.max(settings.sessionCount(), otherClaims.size() + 1);
   }
 
+  /** The standby gateways of several sources are set aside, so that no loan can displace one. */
   private int getUsableCount() {
-    return getTotalCount() - countSpares(getTotalCount());
+    return getTotalCount()
+        - countSpares(getTotalCount())
+        - (getSessionCount() == 1 ? 0 : getSessionCount() * getStandbyCount());
+  }
+
+  /** All standby gateways together get at most a quarter of the budget. */
+  private static int computeStandbyCount(int totalCount, int sessionCount) {
+    int count = Math.min(MAX_STANDBY_CONNECTION_COUNT, totalCount / (4 * sessionCount));
+    return totalCount >= MIN_BUDGET_WITH_STANDBY && count >= MIN_SESSION_CONNECTION_COUNT
+        ? count
+        : 0;
   }
 
   private int getSessionLimit() {

@@ -20,6 +20,7 @@ public interface SourceDriver {
    * @param clusterNodeKeys the keys of all nodes of the cluster
    * @param epoch higher for each new gateway of the server
    * @param protectedNodeKeys the other nodes whose sessions a {@link Mode#GATEWAY} leaves open
+   * @param endpointServers the sources at the server's address, if they have standby gateways
    */
   record Ownership(
       long clusterId,
@@ -27,7 +28,8 @@ public interface SourceDriver {
       Set<String> clusterNodeKeys,
       long epoch,
       Mode mode,
-      Set<String> protectedNodeKeys) {}
+      Set<String> protectedNodeKeys,
+      Set<String> endpointServers) {}
 
   /** How a session shares its source with those of other nodes. */
   enum Mode {

@@ -53,6 +53,7 @@ public final class SourceGateway implements AutoCloseable {
    */
   private final Set<String> nodeKeys = ConcurrentHashMap.newKeySet();
 
+  private volatile Map<String, Set<String>> serversByEndpoint = Map.of();
   private String localNodeKey = "";
   private boolean isClosed;
 
@@ -349,6 +350,12 @@ public final class SourceGateway implements AutoCloseable {
                     ServerConfig::formatEndpoint,
                     server -> new ConnectionBudget.Settings(1, server.maxConnections()),
                     ConnectionBudget.Settings::merge));
+    serversByEndpoint =
+        config.listServers().stream()
+            .collect(
+                Collectors.groupingBy(
+                    ServerConfig::formatEndpoint,
+                    Collectors.mapping(ServerConfig::name, Collectors.toSet())));
     Set<String> ownedNames = new HashSet<>();
     for (ServerConfig server : config.listServers()) {
       OwnedServer current = servers.get(server.name());
@@ -361,7 +368,8 @@ public final class SourceGateway implements AutoCloseable {
               : membership.isStandbyGateway(server.name()) ? Role.STANDBY : Role.RETIRED;
       long epoch = current != null && gateway.isEmpty() ? current.getEpoch() : tableEpoch;
       ConnectionBudget.Settings settings =
-          requireNonNull(settingsByEndpoint.get(server.formatEndpoint()));
+          requireNonNull(settingsByEndpoint.get(server.formatEndpoint()))
+              .withStandbys(membership.allowsStandbyGateway(server.name()));
       if (current != null
           && localNodeKey.equals(previousNodeKey)
           && canChangeRole(current, role, epoch)
@@ -407,8 +415,11 @@ public final class SourceGateway implements AutoCloseable {
     private final String nodeKey = localNodeKey;
     private final String serverName;
 
-    ServerOwner(String serverName) {
-      this.serverName = serverName;
+    private final String endpoint;
+
+    ServerOwner(ServerConfig server) {
+      serverName = server.name();
+      endpoint = server.formatEndpoint();
     }
 
     @Override
@@ -429,7 +440,15 @@ public final class SourceGateway implements AutoCloseable {
                   .map(SourceGateway.this::formatNodeKey)
                   .collect(Collectors.toSet());
       return new SourceDriver.Ownership(
-          clusterId, nodeKey, Set.copyOf(nodeKeys), epoch, mode, protectedKeys);
+          clusterId,
+          nodeKey,
+          Set.copyOf(nodeKeys),
+          epoch,
+          mode,
+          protectedKeys,
+          membership.allowsStandbyGateway(serverName)
+              ? serversByEndpoint.getOrDefault(endpoint, Set.of())
+              : Set.of());
     }
 
     @Override
@@ -452,7 +471,7 @@ public final class SourceGateway implements AutoCloseable {
             settings,
             role,
             epoch,
-            new ServerOwner(server.name()),
+            new ServerOwner(server),
             new LoginStallDetector(
                 timeout -> driver.pingServer(server, timeout),
                 () -> tryLogIn(server.name()),

@@ -89,4 +89,36 @@ class ConnectionBudgetTest {
   private static ConnectionBudget createBudget(List<Claim> otherClaims) {
     return new ConnectionBudget(100, true, new Settings(12, null), 100, otherClaims);
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    // sessions, standby connections, guaranteed, with high demand
+    "2, 4, 19, 19",
+    "3, 4,  9, 19",
+    "6, 2,  4, 17",
+    "7, 0,  5, 19",
+  })
+  void setsAQuarterAsideForTheStandbysOfSeveralSources(
+      int sessionCount,
+      int expectedStandbyCount,
+      int expectedGuaranteedCount,
+      int expectedTargetCount) {
+    var settings = new ConnectionBudget.Settings(sessionCount, null, true);
+    var budget = new ConnectionBudget(100, true, settings, 100, List.of());
+
+    assertThat(settings.allowsStandby()).isEqualTo(expectedStandbyCount > 0);
+    assertThat(budget.getStandbyCount()).isEqualTo(expectedStandbyCount);
+    assertThat(budget.getGuaranteedCount()).isEqualTo(expectedGuaranteedCount);
+    assertThat(budget.getGatewayTargetCount(expectedStandbyCount)).isEqualTo(expectedTargetCount);
+  }
+
+  @Test
+  void successorTakesOnlyWhatItsPredecessorAndTheOtherSourcesLeave() {
+    var settings = new ConnectionBudget.Settings(2, 32, true);
+    var otherPair =
+        new ConnectionBudget.Claim(5, 30, 32).merge(new ConnectionBudget.Claim(10, 30, 32));
+    var budget = new ConnectionBudget(100, true, settings, 30, List.of(otherPair));
+
+    assertThat(budget.getGatewayTargetCount(11)).isEqualTo(31 - 15 - 11);
+  }
 }

@@ -170,7 +170,7 @@ class ChunkedScanTest {
             config.listServers().getFirst(),
             config.security(),
             new SourceDriver.Ownership(
-                0, "other", Set.of("other"), 1, SourceDriver.Mode.SOLE_GATEWAY, Set.of()),
+                0, "other", Set.of("other"), 1, SourceDriver.Mode.SOLE_GATEWAY, Set.of(), Set.of()),
             new ConnectionBudget.Settings(1, null),
             TestGateway.createSpoolFactory())) {
       return session

@@ -23,15 +23,21 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Node n0 starts as the gateway of a source, and n1 as its standby. */
+/** Node n0 starts as the gateway of a server's sources, and n1 as their standby. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class StandbyGatewayTest {
-  private static final int MAX_CONNECTIONS = 16;
+  private static final int SOURCE_CONNECTION_COUNT = 16;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final String COUNT_SQL = "SELECT count(*) FROM public.t";
 
@@ -66,13 +72,17 @@ class StandbyGatewayTest {
     }
 
     SnapshotLease openSnapshot() {
-      SnapshotLease lease = gateway.openSnapshot("s", false);
+      return openSnapshot("s");
+    }
+
+    SnapshotLease openSnapshot(String source) {
+      SnapshotLease lease = gateway.openSnapshot(source, false);
       resources.add(lease);
       return lease;
     }
 
     boolean isConnected() {
-      return gateway.listConnectedServers().contains("s");
+      return gateway.listConnectedServers().containsAll(listSources());
     }
 
     @Override
@@ -107,6 +117,7 @@ class StandbyGatewayTest {
     }
   }
 
+  @Parameter int sourceCount;
   @TempDir Path directory;
   private final List<AutoCloseable> resources = new ArrayList<>();
   private TestPostgres server;
@@ -126,12 +137,15 @@ class StandbyGatewayTest {
         TestConfigs.createConfig(
             directory,
             2,
-            "sources: [{name: s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres', max_connections: %d}]\n"
-                .formatted(server.getPort(), MAX_CONNECTIONS));
+            listSources().stream()
+                .map(name ->
+                    "  - {name: %s, region: r0, url: 'postgresql://reader@127.0.0.1:%d/postgres', max_connections: %d}\n"
+                        .formatted(name, server.getPort(), sourceCount * SOURCE_CONNECTION_COUNT))
+                .collect(Collectors.joining("", "sources:\n", "")));
     first = new TestNode("n0");
     waitUntil(first::isConnected);
     second = new TestNode("n1");
-    waitUntil(() -> second.isConnected() && countConnections("% 0 %") == 4);
+    waitUntil(() -> second.isConnected() && countConnections("% 0 %") == 4L * sourceCount);
   }
 
   @AfterEach
@@ -157,14 +171,14 @@ class StandbyGatewayTest {
     queryValue(firstLease, COUNT_SQL);
     server.executeScript("postgres", "INSERT INTO t VALUES (0)");
     Stream.of(second, first).forEach(node -> node.assignGateway("n1", 2, "n0", "n1"));
-    waitUntil(() -> countConnections("% 2 %:% control") == 1);
+    waitUntil(() -> countConnections("% 2 %:% control") == sourceCount);
     SnapshotLease secondLease = second.openSnapshot();
     queryValue(secondLease, COUNT_SQL);
     server.executeScript("postgres", "INSERT INTO t VALUES (0)");
 
     second.isStandby = false;
     Stream.of(first, second).forEach(node -> node.assignGateway("n0", 3, "n0", "n1"));
-    waitUntil(() -> countConnections("% 3 %:% control") == 1);
+    waitUntil(() -> countConnections("% 3 %:% control") == sourceCount);
 
     assertThat(queryValue(firstLease, COUNT_SQL)).isEqualTo("100");
     assertThat(queryValue(secondLease, COUNT_SQL)).isEqualTo("101");
@@ -176,25 +190,24 @@ class StandbyGatewayTest {
   void partitionedGatewaysShareTheLimitUntilTheOldOneIsFenced() {
     try (PostgresConnection blocker = server.openConnection("postgres")) {
       blocker.execute("SELECT pg_advisory_lock(7)");
-      first.gateway.setSlotLimit("s", MAX_CONNECTIONS);
       List<CompletableFuture<String>> oldAnswers = startBlockedStatements(first);
-      waitUntil(() -> countBlockedStatements() >= 6);
+      waitUntil(() -> countBlockedStatements() >= 6L * sourceCount);
 
       second.assignGateway("n1", 2, "n0", "n1");
-      second.gateway.setSlotLimit("s", MAX_CONNECTIONS);
       List<CompletableFuture<String>> newAnswers = startBlockedStatements(second);
-      waitUntil(() -> countBlockedStatements() >= 8);
+      waitUntil(() -> countBlockedStatements() >= 8L * sourceCount);
       await()
           .during(Duration.ofSeconds(1))
           .atMost(TIMEOUT)
-          .failFast(() -> countConnections("%") >= MAX_CONNECTIONS)
+          .failFast(() -> countConnections("%") >= (long) sourceCount * SOURCE_CONNECTION_COUNT)
           .untilAsserted(() -> assertThat(oldAnswers).noneMatch(CompletableFuture::isDone));
 
       second.assignGateway("n1", 2, "n1");
       waitUntil(() -> oldAnswers.stream().anyMatch(CompletableFuture::isCompletedExceptionally));
       first.assignGateway("n0", 1, "n0");
       waitUntil(() ->
-          countBlockedStatements() >= 6 && first.gateway.getServer("s").hasConnectionFailed());
+          countBlockedStatements() >= 6L * sourceCount
+              && first.gateway.getServer("s").hasConnectionFailed());
       blocker.execute("SELECT pg_advisory_unlock(7)");
 
       assertThat(newAnswers).extracting(CompletableFuture::join).containsOnly("100");
@@ -204,9 +217,15 @@ class StandbyGatewayTest {
     }
   }
 
-  private static List<CompletableFuture<String>> startBlockedStatements(TestNode node) {
-    return Stream.generate(node::openSnapshot)
-        .limit(MAX_CONNECTIONS)
+  private List<String> listSources() {
+    return List.of("s", "t").subList(0, sourceCount);
+  }
+
+  private List<CompletableFuture<String>> startBlockedStatements(TestNode node) {
+    listSources().forEach(source -> node.gateway.setSlotLimit(source, SOURCE_CONNECTION_COUNT));
+    return listSources().stream()
+        .flatMap(source ->
+            Stream.generate(() -> node.openSnapshot(source)).limit(SOURCE_CONNECTION_COUNT))
         .map(lease ->
             startTask(() -> queryExclusively(lease, COUNT_SQL + ", public.wait_for_lock()")))
         .toList();

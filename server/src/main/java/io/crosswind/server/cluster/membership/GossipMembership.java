@@ -209,12 +209,15 @@ public final class GossipMembership implements Membership {
         .collect(Collectors.groupingBy(ServerConfig::formatEndpoint))
         .values()
         .stream()
-        .filter(servers -> servers.size() == 1 && config.nodes().size() > 1)
-        .map(List::getFirst)
-        .filter(server ->
-            !server.isReplica()
-                && server.url().protocol().hasStandbys()
-                && new ConnectionBudget.Settings(1, server.maxConnections()).allowsStandby())
+        .filter(servers ->
+            config.nodes().size() > 1 && servers.stream().allMatch(server -> !server.isReplica() && server.url().protocol().hasStandbys()))
+        .filter(servers ->
+            servers.stream()
+                .map(server -> new ConnectionBudget.Settings(1, server.maxConnections()))
+                .reduce(ConnectionBudget.Settings::merge)
+                .orElseThrow()
+                .allowsStandby())
+        .flatMap(List::stream)
         .map(ServerConfig::name)
         .collect(Collectors.toSet());
   }

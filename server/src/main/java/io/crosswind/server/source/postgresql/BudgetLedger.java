@@ -8,8 +8,10 @@ import io.crosswind.server.scheduling.ConnectionBudget;
 import io.crosswind.server.scheduling.ConnectionBudget.Claim;
 import io.crosswind.server.source.SourceDriver.Mode;
 import io.crosswind.server.source.SourceDriver.Ownership;
-import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +42,7 @@ final class BudgetLedger {
             SELECT 2 * rolconnlimit::bigint FROM pg_roles
             WHERE rolname = session_user AND rolconnlimit >= 0 AND NOT rolsuper) END),
         sign(pid - pg_backend_pid()), split_part(application_name, ' ', 4),
-        (split_part(application_name, ' ', 2) = ANY ($2::text[]))::int::bigint
+        (split_part(application_name, ' ', 2) = ANY ($2::text[]))::int::bigint, split_part(application_name, ' ', 2)
       FROM pg_stat_get_activity(NULL)
       WHERE pid = pg_backend_pid() OR application_name LIKE $1\
       """;
@@ -49,7 +51,7 @@ final class BudgetLedger {
    * @param serverMaxConnections see {@link io.crosswind.server.scheduling.ConnectionBudget}
    * @param rank how many sessions precede this one: admitted ones first, then by process ID
    * @param siblingCount the connections that other nodes have reserved for this session's source.
-   *     Their claims are not among {@code otherClaims}.
+   *     Their claims are not among {@code otherClaims}, which has one claim for each source.
    */
   record Reading(int serverMaxConnections, List<Claim> otherClaims, int rank, int siblingCount) {}
 
@@ -120,9 +122,10 @@ final class BudgetLedger {
         .thenApply(result -> parseReading(result, claim.isAdmitted()));
   }
 
-  private static Reading parseReading(CommandResult result, boolean isAdmitted) {
-    List<Claim> otherClaims = new ArrayList<>();
-    int rank = 0;
+  private Reading parseReading(CommandResult result, boolean isAdmitted) {
+    Map<String, String> serversByTag = fence.mapEndpointTags();
+    Map<String, Claim> claimsBySource = new HashMap<>();
+    Set<String> precedingSources = new HashSet<>();
     int siblingCount = 0;
     for (CommandResult.Row row : result.getRows()) {
       if (!CLAIM_PATTERN.matcher(row.getString(2)).matches()) {
@@ -133,13 +136,19 @@ final class BudgetLedger {
         siblingCount += parseClaim(row.getString(2)).reservedCount();
       } else if (order != 0) {
         Claim claim = parseClaim(row.getString(2));
-        otherClaims.add(claim);
-        boolean precedes = claim.isAdmitted() == isAdmitted ? order < 0 : claim.isAdmitted();
-        rank += precedes ? 1 : 0;
+        // A session that spells the address differently counts as a source of its own.
+        String source = serversByTag.getOrDefault(row.getString(4), " " + claimsBySource.size());
+        claimsBySource.merge(source, claim, Claim::merge);
+        if (claim.isAdmitted() == isAdmitted ? order < 0 : claim.isAdmitted()) {
+          precedingSources.add(source);
+        }
       }
     }
     return new Reading(
-        Math.toIntExact(result.getFirstRow().getLong(0)), otherClaims, rank, siblingCount);
+        Math.toIntExact(result.getFirstRow().getLong(0)),
+        List.copyOf(claimsBySource.values()),
+        precedingSources.size(),
+        siblingCount);
   }
 
   private static Claim parseClaim(String entry) {

@@ -12,7 +12,9 @@ import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.source.SourceDriver;
 import io.crosswind.server.source.SourceErrors;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -117,6 +119,16 @@ final class Fence {
         .filter(key -> !key.equals(ownership.nodeKey()))
         .map(key -> formatTag(key, server))
         .toList();
+  }
+
+  /** Returns the source of each tag that a node may have at this address, if it has standbys. */
+  Map<String, String> mapEndpointTags() {
+    SourceDriver.Ownership current = ownership;
+    Map<String, String> serversByTag = new HashMap<>();
+    for (String other : current.endpointServers()) {
+      current.clusterNodeKeys().forEach(key -> serversByTag.put(formatTag(key, other), other));
+    }
+    return serversByTag;
   }
 
   /** Matches no connection if {@code nodeFilter} rejects all node keys. */

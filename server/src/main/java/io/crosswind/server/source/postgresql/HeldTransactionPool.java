@@ -2,6 +2,7 @@ package io.crosswind.server.source.postgresql;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -81,9 +82,11 @@ final class HeldTransactionPool {
     return tryCreateTransaction(regularCount / 2);
   }
 
-  /** Returns a transaction for another gateway's snapshot. A standby gateway has three workers. */
-  synchronized Optional<HeldTransaction> tryAcquireImportTransaction() {
-    return tryCreateTransaction(Math.min(MAX_IMPORT_COUNT, maxCount));
+  /**
+   * Returns a transaction for another gateway's snapshot, if that leaves a worker for a failover.
+   */
+  synchronized Optional<HeldTransaction> tryAcquireImportTransaction(int workerCount) {
+    return tryCreateTransaction(Ints.min(MAX_IMPORT_COUNT, maxCount, workerCount - 1));
   }
 
   /** Waits for a transaction whose snapshot is taken after {@code notBeforeNanos}. */

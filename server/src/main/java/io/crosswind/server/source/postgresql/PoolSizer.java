@@ -3,6 +3,7 @@ package io.crosswind.server.source.postgresql;
 import static io.crosswind.server.scheduling.ConnectionBudget.MIN_SESSION_CONNECTION_COUNT;
 
 import com.google.common.collect.Comparators;
+import com.google.common.primitives.Ints;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -248,10 +249,7 @@ final class PoolSizer {
     applyLimit(Math.min(claim.reservedCount(), budget.getUnreservedCount()));
   }
 
-  /**
-   * A gateway leaves room for its standby, or for its predecessor if that has more. A demoted one
-   * keeps what its remaining statements use.
-   */
+  /** A demoted gateway keeps what its remaining statements use. */
   private int computeTargetCount(ConnectionBudget current) {
     int standbyCount = current.getStandbyCount();
     if (standbyCount == 0 || ledger.getMode() == Mode.SOLE_GATEWAY) {
@@ -259,10 +257,10 @@ final class PoolSizer {
     }
     int targetCount =
         ledger.getMode() == Mode.STANDBY
-            ? Math.max(standbyCount, Math.min(connectionLimit, current.ownDemandCount()))
-            : Math.min(
-                current.getTargetCount(),
-                current.getSourceLimit() - Math.max(standbyCount, siblingCount));
+            ? Math.max(
+                standbyCount,
+                Ints.min(connectionLimit, current.ownDemandCount(), current.getTargetCount()))
+            : current.getGatewayTargetCount(siblingCount);
     return Math.max(MIN_SESSION_CONNECTION_COUNT, targetCount);
   }
 

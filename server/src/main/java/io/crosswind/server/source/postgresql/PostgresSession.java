@@ -211,7 +211,7 @@ final class PostgresSession implements ServerSession {
       return Optional.empty();
     }
     return heldTransactions
-        .tryAcquireImportTransaction()
+        .tryAcquireImportTransaction(workers.getAvailableSize())
         .map(transaction ->
             ImportedSnapshot.importSnapshot(original, heldTransactions, transaction, sessionToken))
         .map(export -> new PostgresSnapshot(this, exporters, export));
