@@ -210,7 +210,10 @@ public final class GossipMembership implements Membership {
         .values()
         .stream()
         .filter(servers ->
-            config.nodes().size() > 1 && servers.stream().allMatch(server -> !server.isReplica() && server.url().protocol().hasStandbys()))
+            config.nodes().size() > 1
+                && servers.stream()
+                    .allMatch(
+                        server -> !server.isReplica() && server.url().protocol().hasStandbys()))
         .filter(servers ->
             servers.stream()
                 .map(server -> new ConnectionBudget.Settings(1, server.maxConnections()))
