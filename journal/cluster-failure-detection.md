@@ -23,7 +23,9 @@ links, and it counts only beside a punctual majority, so a starved machine moves
 | A slow leader hands over its leadership | It was found slow after 2 s, but no follower ever looked current to it in its 0.1 s of running. The other voters now elect without it. |
 
 `FailoverSimulationTest` runs 3,530 seeded schedules of the detector and `ElectionTimer`. Its votes are
-a model of Raft's, and gateway moves and query takeovers are not in it.
+a model of Raft's. `TakeoverSimulationTest` adds `GatewayMovePolicy`, in 1,710 schedules; takeovers of queries are not simulated.
+Its first version moved a server 34 times in 40 hours of 5% loss. A slower estimate of loss changed nothing (32), because the model was wrong:
+it took a node for down after a silence on one link, whereas real nodes also hear it through others. With that corrected there is no move.
 
 ## A resumed node
 It finds its connections closed, and refused its whole backlog with "no quorum", although all peers
@@ -57,4 +59,22 @@ Lookups in other regions still take up to 1.1 s when a gateway falls silent, bec
 partitions' constraints.
 
 With 5% loss and 2 Mbit/s on the coordinator's four long links and cores 93% busy, 8,779 queries in 75 s
-had no failure, suspicion, election or move. A real hour was not run.
+had no failure, suspicion, election or move. With all ten links like that, 4,890 queries in 19 minutes had none either,
+while builds and tests shared the three cores. A real hour was not run.
+
+A later run of each fault, with the same fleet on three cores at 15 queries a second, gives the slowest query of any kind:
+
+| Fault | Slowest query | What bounds it |
+|---|---|---|
+| Gateway killed | 0.7 s | |
+| Gateway paused | 1.0 s | |
+| Gateway cut off | 2.1 s | Suspicion took 1.7 s, because two earlier outages had counted as lost heartbeats. They no longer do; that was only simulated. |
+| Leader paused | 2.0 s; HTTP 2.2 s | 0.85 s to suspect it, and then a vote, a first commit and the repeated save between voters that are 140 ms apart |
+| Gateway stopped for 0.9 s of each second | 1.2 s, during the first 5 s | |
+| Coordinator paused for 8 s | One failure, of a running query | |
+| Source stopped for 8 s | 7.4 s, and no failure | |
+| Source crashed for 18 s | Errors after up to 11.6 s | The first 10 s may be a restart. |
+| Six nodes restarted in turn | No HTTP query of 227 failed | |
+
+In that rolling restart, 10 SQL queries failed on connections that were open at the stopping coordinator, and 24 were refused while it warmed up on saturated cores. One gateway
+exited 3 s before its successor had logged in. A stopping node now ends idle sessions, and waits up to 4 s for its servers to move.

@@ -30,5 +30,20 @@ Only the last was built.
 - A token bucket for the copies would have spent a tenth of a saturated link on every large query, to save a tenth of its work after a fault.
   `LinkShare` counts the offered rows instead, and sends none of them above that share.
 
+## Measurements
+`up --workload archive --scale 0.2 --disk-mb-s 5`, five nodes on three cores of a busy machine. A join of `orders`, `shipments` and `invoices` reads all five
+sources in full, bounded by their disks. One gateway is killed after 24 s, and started 14 s later. All answers were equal.
+
+| Build | Time |
+|---|---|
+| No fault, one run | 63.7 s |
+| Before | 96.8, 99.3 s |
+| With checkpoints | 71.0, 70.3, 74.5 s |
+
+A join that its links bound, like the one of 83 s, gets no checkpoint and was not measured. It gains only from staying in Java. The cost without a fault was not timed.
+
+In one run a source crashed after 40 s, for 30 s. The other four scans ran once, and the query took 145 s, against 134 s for the wait and one new scan.
+That run also had a gateway kill and a second query, by mistake.
+
 ## Limits
 A scan that the planner takes for short runs as one statement, and has no checkpoint until it ends. A resumed scan's new checkpoint lacks the restored chunks.

@@ -33,12 +33,14 @@ class GatewayLossTest {
   private static final String LAST_NOTE = "zz last chunk";
 
   private static final String SQL =
-      "SELECT count(*), sum(amount), max(note) FROM plant.readings WHERE id % 7 + amount % 3 + id % 5 >= 0";
+      "SELECT count(*), sum(amount), max(note) FROM plant.readings WHERE id % 7 + amount % 3 + length(md5(id::text)) >= 0";
   private static final String HOLDER_COUNT_SQL =
       "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction' AND query LIKE 'SELECT pg_current_snapshot(), pg_export_snapshot()%'";
 
   private static final String SESSION_COUNT_SQL =
       "SELECT count(DISTINCT split_part(application_name, ' ', 2)) FROM pg_stat_activity WHERE application_name LIKE 'crosswind % worker'";
+
+  private static final int MAX_SCAN_COUNT = 8;
 
   private static Path directory;
   private static TestPostgres source;
@@ -87,10 +89,7 @@ class GatewayLossTest {
   void startGateway() throws IOException {
     gateway = NodeProcess.startNode(directory, nodes.get(1));
     source.executeScript("postgres", "UPDATE readings SET amount = 1 WHERE amount <> 1");
-    coordinator.waitUntilQuerySucceeds(
-        "SELECT FROM crosswind.sources WHERE source = 'plant' AND gateway = 'n1'");
-    coordinator.waitUntilQuerySucceeds(SQL);
-    TestPostgres.waitUntil(() -> source.queryLong(SESSION_COUNT_SQL) == 2);
+    coordinator.waitUntilQuerySucceeds("SELECT FROM plant.readings LIMIT 1");
   }
 
   @AfterEach
@@ -127,13 +126,24 @@ class GatewayLossTest {
     TestPostgres.waitUntil(() -> source.queryLong(HOLDER_COUNT_SQL) == 0);
   }
 
-  /** Returns once the standby gateway holds the snapshot, which lacks the change. */
+  /**
+   * Returns once the standby gateway holds the snapshot, which lacks the change. On a busy machine
+   * the planner may not divide the scan, or the standby may be away, so the scan is repeated then.
+   */
   private Future<List<String>> startScanAndChangeRows() {
-    proxy.holdConnection(LAST_NOTE);
-    Future<List<String>> rows = executor.submit(() -> coordinator.querySortedRows("root", SQL));
-    TestPostgres.waitUntil(() -> source.queryLong(HOLDER_COUNT_SQL) == 1);
-    source.executeScript("postgres", "UPDATE readings SET amount = 5 WHERE id % 100000 = 2");
-    return rows;
+    for (int scanCount = 0; scanCount < MAX_SCAN_COUNT; scanCount++) {
+      coordinator.waitUntilQuerySucceeds(
+          "SELECT FROM crosswind.sources WHERE source = 'plant' AND gateway = 'n1'");
+      TestPostgres.waitUntil(() -> source.queryLong(SESSION_COUNT_SQL) == 2);
+      proxy.holdConnection(LAST_NOTE);
+      Future<List<String>> rows = executor.submit(() -> coordinator.querySortedRows("root", SQL));
+      TestPostgres.waitUntil(() -> rows.isDone() || source.queryLong(HOLDER_COUNT_SQL) == 1);
+      if (!rows.isDone()) {
+        source.executeScript("postgres", "UPDATE readings SET amount = 5 WHERE id % 100000 = 2");
+        return rows;
+      }
+    }
+    throw new AssertionError("none of %d scans had a checkpoint".formatted(MAX_SCAN_COUNT));
   }
 
   private void killGateway() {

@@ -73,11 +73,24 @@ final class LeaderClient {
    */
   boolean hasQuorum() {
     observeLeader();
-    Set<String> voters = activeVoters;
-    boolean hasMajority = voters.stream().filter(membership::isAlive).count() > voters.size() / 2;
     return !isClosed
-        && ((hasMajority && System.nanoTime() - leaderSeenNanos < ELECTION_GRACE.toNanos())
-            || (!voters.isEmpty() && membership.isResuming()));
+        && ((hasLiveMajority() && System.nanoTime() - leaderSeenNanos < ELECTION_GRACE.toNanos())
+            || (!activeVoters.isEmpty() && membership.isResuming()));
+  }
+
+  private boolean hasLiveMajority() {
+    Set<String> voters = activeVoters;
+    return voters.stream().filter(membership::isAlive).count() > voters.size() / 2;
+  }
+
+  /**
+   * Like {@link #createElectionWait}, but also after an outage. The new leader then commits
+   * outcomes just before its status announces it.
+   */
+  BooleanSupplier createMajorityWait() {
+    long deadlineNanos = System.nanoTime() + ELECTION_GRACE.toNanos();
+    return () ->
+        !isClosed && (hasQuorum() || hasLiveMajority()) && System.nanoTime() - deadlineNanos < 0;
   }
 
   boolean isQuorumDraining() {

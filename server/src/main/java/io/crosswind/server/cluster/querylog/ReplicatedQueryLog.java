@@ -305,7 +305,7 @@ public final class ReplicatedQueryLog implements QueryLog {
 
   private long fetchLogAgeMillis(String id) {
     return leader.callLeader(
-        new LogService.ReadAge(id), Long.class, CALL_TIMEOUT, leader.createElectionWait());
+        new LogService.ReadAge(id), Long.class, CALL_TIMEOUT, leader.createMajorityWait());
   }
 
   /** Called periodically, so that {@link #hasQuorum} knows when the leader was last seen. */
