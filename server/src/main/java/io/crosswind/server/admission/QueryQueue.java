@@ -30,6 +30,9 @@ final class QueryQueue {
    */
   private static final double TOLERANCE_FRACTION = 0.5;
 
+  /** An idle cursor keeps the charge for its rows for this long, under any {@code max_queue_ms}. */
+  private static final double MAX_OVERRUN_SECONDS = 5;
+
   /**
    * The delay of a new query at one resource.
    *
@@ -254,7 +257,12 @@ final class QueryQueue {
   private void startTicket(Ticket ticket) {
     ticket.state = Ticket.State.STARTED;
     ticket.startNanos = nanoClock.getAsLong();
-    ticket.deadlineNanos = ticket.startNanos + computeTimeoutNanos(ticket.demand.latencySeconds());
+    double latencySeconds = ticket.demand.latencySeconds();
+    ticket.deadlineNanos =
+        ticket.startNanos
+            + Math.min(
+                computeTimeoutNanos(latencySeconds),
+                toNanos(2 * latencySeconds + MAX_OVERRUN_SECONDS));
     startedTickets.add(ticket);
     ticket
         .demand
