@@ -65,4 +65,7 @@ public interface Dialect {
    * condition}.
    */
   Optional<Scalar> findImpliedCondition(Scalar condition, String source);
+
+  /** Returns the expected size up to which an input is sent to {@code source}. */
+  double getMaxParameterBytes(String source);
 }

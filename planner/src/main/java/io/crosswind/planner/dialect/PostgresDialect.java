@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL 14 and later. */
 public final class PostgresDialect implements Dialect {
+  /** Half of what a gateway accepts as the parameters of one statement. */
+  private static final double MAX_PARAMETER_BYTES = 64e6;
+
   private final Catalog catalog;
   private final SessionSettings settings;
   private final TimeZoneAgreement timeZones;
@@ -179,6 +182,11 @@ public final class PostgresDialect implements Dialect {
   @Override
   public Optional<Scalar> findImpliedCondition(Scalar condition, String source) {
     return Optional.empty();
+  }
+
+  @Override
+  public double getMaxParameterBytes(String source) {
+    return MAX_PARAMETER_BYTES;
   }
 
   /** A source checks a domain's constraints, which the NULL of an outer join need not satisfy. */

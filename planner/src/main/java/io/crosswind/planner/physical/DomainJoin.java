@@ -92,7 +92,7 @@ final class DomainJoin {
     }
     Estimate estimate = estimateRows(location);
     return outer.rowCount() * outer.getEstimate().estimateWidth(outerVariables)
-            > SourcePlanner.MAX_PARAMETER_BYTES
+            > query.getMaxParameterBytes(location.sources())
         ? Chooser.INVALID
         : estimate.estimateFetchSeconds();
   }

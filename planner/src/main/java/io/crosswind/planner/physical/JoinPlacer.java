@@ -252,9 +252,10 @@ final class JoinPlacer {
         || !query.isEnabled(Rewrite.JOIN_SHIPPING)
         || left.getFragments().size() > 1
         || right.columns().isEmpty()
-        || right.getEstimate().getByteCount() > SourcePlanner.MAX_PARAMETER_BYTES
         || isQuadraticAtSources(join, left, right)
-        || !dataflow.canApplyAtSources(left, join)) {
+        || !dataflow.canApplyAtSources(left, join)
+        || right.getEstimate().getByteCount()
+            > query.getMaxParameterBytes(left.getFragments().getFirst().listSources())) {
       return null;
     }
     Fragment statement = left.getFragments().getFirst();

@@ -202,6 +202,13 @@ public final class LogicalQuery implements Capabilities {
     return targetSources.stream().allMatch(source -> dialect.canSendValues(type, use, source));
   }
 
+  double getMaxParameterBytes(List<String> targetSources) {
+    return targetSources.stream()
+        .mapToDouble(dialect::getMaxParameterBytes)
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+
   boolean canCorrelate(List<String> targetSources) {
     return targetSources.stream().allMatch(dialect::canCorrelate);
   }

@@ -76,6 +76,11 @@ final class SourceDialects implements Dialect {
     return getDialect(source).describeObstacle(scalar, source);
   }
 
+  @Override
+  public double getMaxParameterBytes(String source) {
+    return getDialect(source).getMaxParameterBytes(source);
+  }
+
   private Dialect getDialect(String source) {
     SourceProfile profile = catalog.sources().get(source);
     if (profile == null) {

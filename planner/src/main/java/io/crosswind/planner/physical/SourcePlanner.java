@@ -66,9 +66,6 @@ final class SourcePlanner {
   /** A reduction that leaves more than this fraction of the rows and of the work is not costed. */
   private static final double MAX_REMAINING_FRACTION = 0.8;
 
-  /** Half of what a gateway accepts as the parameters of one statement. */
-  static final double MAX_PARAMETER_BYTES = 64e6;
-
   /** From this many keys on, their range is an alternative to the keys themselves. */
   private static final double MIN_RANGE_KEY_COUNT = 2_000;
 
@@ -268,7 +265,7 @@ final class SourcePlanner {
         }
         continue;
       }
-      if (keys.distinctCount() * keys.widthBytes() < MAX_PARAMETER_BYTES) {
+      if (keys.distinctCount() * keys.widthBytes() < query.getMaxParameterBytes(sources)) {
         reductions.add(List.of(filter));
       }
       if (hasRange && !filter.keepsNulls() && keys.distinctCount() >= MIN_RANGE_KEY_COUNT) {

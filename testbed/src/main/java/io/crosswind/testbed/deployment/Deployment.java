@@ -5,6 +5,7 @@ import io.crosswind.testbed.fleet.Fleet;
 import io.crosswind.testbed.fleet.FleetSpec;
 import io.crosswind.testbed.fleet.Layout;
 import io.crosswind.testbed.fleet.MySqlProduct;
+import io.crosswind.testbed.fleet.MySqlServer;
 import io.crosswind.testbed.fleet.PostgresServer;
 import io.crosswind.testbed.fleet.SourceSpec;
 import io.crosswind.testbed.fleet.TablePlacement;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +87,7 @@ public record Deployment(Workload workload, Fleet fleet) implements AutoCloseabl
                   mySqlProducts.get(index % mySqlProducts.size()),
                   listPlacements(workload),
                   null));
+      workload.tables().forEach(table -> alignReferenceTypes(fleet, table, databaseNames));
       fleet.finishLoading();
       isLoaded = true;
       return new Deployment(workload, fleet);
@@ -94,6 +97,25 @@ public record Deployment(Workload workload, Fleet fleet) implements AutoCloseabl
       if (!isLoaded) {
         fleet.close();
       }
+    }
+  }
+
+  /** The text of a table that is only at MySQL sources is {@code varchar}. */
+  private static void alignReferenceTypes(Fleet fleet, Table table, Set<String> databaseNames) {
+    if (table.partitions().stream()
+        .map(Table.Partition::sourceName)
+        .allMatch(source ->
+            databaseNames.contains(source)
+                && fleet.getSourceServer(source) instanceof MySqlServer)) {
+      fleet
+          .getReference()
+          .executeSql(
+              """
+              DO $$ DECLARE name text; BEGIN
+              FOR name IN SELECT attname FROM pg_attribute WHERE attrelid = '%1$s'::regclass AND atttypid = 'text'::regtype
+              LOOP EXECUTE format('ALTER TABLE %1$s ALTER %%I TYPE varchar', name); END LOOP; END $$; ANALYZE %1$s\
+              """
+                  .formatted(table.getName()));
     }
   }
 

@@ -117,15 +117,22 @@ final class PushdownGenerator {
             choices.drawChance(50) ? generateLimit(kept.size()) : "");
   }
 
+  /** With ties, the order need not be total. */
   private String generateLimit(int columnCount) {
-    return listPositions(columnCount)
-            .map(position ->
-                position
-                    + choices.pickText("", " DESC")
-                    + choices.pickText("", " NULLS FIRST", " NULLS LAST"))
-            .collect(joining(", ", " ORDER BY ", " LIMIT "))
-        + choices.drawInt(1, 20)
-        + choices.pickText("", "", " OFFSET 2");
+    boolean hasTies = choices.drawChance(40);
+    int rowCount = choices.drawInt(1, 20);
+    return listPositions(hasTies ? choices.drawInt(1, columnCount) : columnCount)
+        .map(position ->
+            position
+                + choices.pickText("", " DESC")
+                + choices.pickText("", " NULLS FIRST", " NULLS LAST"))
+        .collect(
+            joining(
+                ", ",
+                " ORDER BY ",
+                hasTies
+                    ? " FETCH FIRST " + rowCount + " ROWS WITH TIES"
+                    : " LIMIT " + rowCount + choices.pickText("", "", " OFFSET 2")));
   }
 
   /** Large tables are joined on columns with many values. */
@@ -145,7 +152,7 @@ final class PushdownGenerator {
 
   private String generateCondition(List<Operand> columns) {
     Operand column = choices.pickItem(columns);
-    return switch (choices.drawInt(0, 9)) {
+    return switch (choices.drawInt(0, 11)) {
       case 0 -> "(%s IS %sNULL)".formatted(column.sql(), choices.pickText("", "NOT "));
       case 1, 2 ->
           "(%s %sIN (%s, %s, %s))"
@@ -156,6 +163,21 @@ final class PushdownGenerator {
                   generateLiteral(column),
                   choices.drawChance(10) ? "NULL" : generateLiteral(column));
       case 3 -> "(%s OR NOT %s)".formatted(generateCondition(columns), generateCondition(columns));
+      case 6 -> {
+        Operand second = choices.pickItem(columns);
+        yield "((%s, %s) %s (%s, %s))"
+            .formatted(
+                column.sql(),
+                second.sql(),
+                choices.pickText("<", "<=", ">", ">="),
+                generateLiteral(column),
+                generateLiteral(second));
+      }
+      case 7 ->
+          "(%s IS %s)"
+              .formatted(
+                  generateCondition(columns),
+                  choices.pickText("TRUE", "NOT TRUE", "FALSE", "NOT FALSE"));
       case 4 -> "(" + generateMatch(List.of(column), columns, choices.pickItem(OPERATORS)) + ")";
       case 5 ->
           column.type().kind() == ValueKind.TEXT

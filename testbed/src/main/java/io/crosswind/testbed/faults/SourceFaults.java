@@ -9,6 +9,8 @@ import io.crosswind.testbed.fleet.PostgresServer;
 import io.crosswind.testbed.fleet.SourceServer;
 import io.crosswind.testbed.process.TestbedException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,8 +27,18 @@ record SourceFaults(Fleet fleet, Map<VersionedTable, TableWriter> writers, Event
           "ALTER TABLE $table FORCE",
           "ALTER TABLE $table ADD COLUMN added int; ALTER TABLE $table DROP COLUMN added");
 
-  /** Returns the servers that {@code fault} applies to. */
+  /**
+   * Returns the servers that {@code fault} applies to. A MySQL source is drawn half of the time.
+   */
   List<SourceServer> listTargets(Fault fault) {
+    List<SourceServer> targets = new ArrayList<>(listServers(fault));
+    listServers(fault).stream()
+        .filter(MySqlServer.class::isInstance)
+        .forEach(server -> targets.addAll(Collections.nCopies(targets.size() - 2, server)));
+    return targets;
+  }
+
+  private List<SourceServer> listServers(Fault fault) {
     return fleet.listSourceServers().stream()
         .filter(server ->
             switch (fault) {

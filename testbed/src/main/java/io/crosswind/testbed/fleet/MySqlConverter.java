@@ -93,6 +93,9 @@ record MySqlConverter(
     }
     if (partitionColumn != null
         && !values.isEmpty()
+        && columns.stream()
+            .noneMatch(column ->
+                column.name().equals(partitionColumn) && column.newType().contains("utf16"))
         && values.stream().allMatch(value -> value.matches("[\\w -]*"))
         && !queryOrigin(
                 "SELECT 1 FROM pg_constraint WHERE conrelid = %s AND contype = 'c'".formatted(oid))

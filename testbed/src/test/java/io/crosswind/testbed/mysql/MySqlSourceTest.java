@@ -64,8 +64,9 @@ class MySqlSourceTest {
       INSERT INTO large SELECT id, CONCAT('c', id), 0 FROM (SELECT a.d + 10 * b.d + 100 * c.d + 1000 * d.d + 10000 * e.d AS id
         FROM digits a, digits b, digits c, digits d, digits e) ids;
       CREATE TABLE proven (region VARCHAR(5) NOT NULL, id INT, CHECK (CAST(region AS BINARY) IN ('eu')));
-      CREATE TABLE caseless (region VARCHAR(5) COLLATE utf8mb4_general_ci NOT NULL, id INT, CHECK (region IN ('eu')));
-      CREATE TABLE trusted (region VARCHAR(5), id INT); CREATE TABLE mapped (old_id INT);
+      ALTER TABLE proven ADD INDEX (id);
+      CREATE TABLE caseless (region VARCHAR(5) COLLATE utf8mb4_general_ci NOT NULL, id INT PRIMARY KEY, CHECK (region IN ('eu')));
+      CREATE TABLE trusted (region VARCHAR(5), id INT PRIMARY KEY); CREATE TABLE mapped (old_id INT);
       INSERT INTO proven VALUES ('eu', 2); INSERT INTO caseless VALUES ('EU', 2); INSERT INTO trusted VALUES ('eu', 2), ('us', 3);
       INSERT INTO mapped VALUES (2);
       CREATE TABLE shared (id INT PRIMARY KEY, name TEXT, price DECIMAL(6,2)); INSERT INTO shared VALUES (1, 'a "b", c', 1.5), (2, NULL, 0), (3, '', 10);
@@ -168,7 +169,11 @@ class MySqlSourceTest {
             fixture.executeQuery(
                 "SELECT count(*) FROM pg.searched_ids w JOIN my.large l ON l.code = 'c' || w.id"))
         .isEqualTo("30");
-    assertThat(countScannedRows() - scannedRowCount).isLessThan(100_000);
+    assertThat(
+            fixture.executeQuery(
+                "SELECT id FROM my.large WHERE (id, zero) < (90000, 0) ORDER BY id DESC FETCH FIRST 2 ROWS WITH TIES"))
+        .isEqualTo("89999\n89998");
+    assertThat(countScannedRows() - scannedRowCount).isLessThan(50_000);
   }
 
   @Test
@@ -199,6 +204,13 @@ class MySqlSourceTest {
     assertThat(fixture.executeQuery("SELECT id FROM caseless WHERE region = 'other'")).isEmpty();
     assertThat(fixture.executeQuery("SELECT id FROM trusted WHERE region = 'us'")).isEmpty();
     assertThat(fixture.executeQuery("SELECT id FROM trusted")).startsWith("23514");
+    for (String table : List.of("caseless", "trusted")) {
+      assertThat(
+              fixture.executeQuery(
+                  "EXPLAIN ANALYZE SELECT region FROM %s WHERE id = 9".formatted(table)))
+          .contains("plan_switches=0")
+          .doesNotContain("restart");
+    }
     assertThat(fixture.executeQuery("SELECT region, id FROM mapped ORDER BY 1"))
         .isEqualTo("eu|2\nus|1");
     assertThat(fixture.executeQuery("EXPLAIN SELECT id FROM mapped WHERE region = 'us'"))
@@ -336,7 +348,7 @@ class MySqlSourceTest {
         Statement statement = connection.createStatement();
         var rows =
             statement.executeQuery(
-                "SHOW GLOBAL STATUS WHERE variable_name IN ('Handler_read_rnd_next', 'Handler_read_next')")) {
+                "SHOW GLOBAL STATUS WHERE variable_name IN ('Handler_read_rnd_next', 'Handler_read_next', 'Handler_read_prev')")) {
       long rowCount = 0;
       while (rows.next()) {
         rowCount += rows.getLong(2);

@@ -25,6 +25,7 @@ import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Not;
 import io.crosswind.planner.algebra.Scalar.NullTest;
 import io.crosswind.planner.algebra.Scalar.Or;
+import io.crosswind.planner.algebra.Scalar.Template;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.SortKey;
@@ -57,7 +58,10 @@ record Allowlist(Constants constants, StoredColumns columns, boolean hasByteOrde
                   && aggregate.calls().stream().allMatch(this::canAggregate);
           case Sort sort -> canSort(sort.order());
           case Limit limit ->
-              !limit.hasTies()
+              (!limit.hasTies()
+                      || (limit.offset().equals(Limit.NO_OFFSET)
+                          && !limit.count().equals(Limit.NO_COUNT)
+                          && !limit.order().isEmpty()))
                   && canSort(limit.order())
                   && isCount(limit.offset())
                   && isCount(limit.count());
@@ -89,6 +93,8 @@ record Allowlist(Constants constants, StoredColumns columns, boolean hasByteOrde
         && switch (scalar) {
           case And _, Or _, Not _, NullTest _ -> true;
           case Comparison comparison -> canEvaluateComparison(comparison);
+          case Template template ->
+              Templates.findExpansion(template).filter(this::canEvaluate).isPresent();
           case Call call -> Functions.findFormat(call, constants.isUtc()).isPresent();
           case Case _, Coalesce _ ->
               kind.hasEquality()

@@ -134,6 +134,7 @@ record ExpressionPrinter(SelectBlock block, Constants constants, SqlDialect dial
       }
       case Template search when InputArrays.isNullSearch(search) ->
           StatementTemplate.formatNullSearch((InputArray) search.operands().getFirst());
+      case Template template -> printCondition(Templates.findExpansion(template).orElseThrow());
       default -> throw new IllegalArgumentException("a MySQL source cannot evaluate " + predicate);
     };
   }

@@ -207,6 +207,12 @@ public final class MySqlDialect implements Dialect {
     return new TimeBounds(constants).findImpliedCondition(condition);
   }
 
+  /** A text key appears twice in a statement, and an estimate may be low. */
+  @Override
+  public double getMaxParameterBytes(String source) {
+    return StatementTemplate.MAX_INPUT_BYTE_COUNT / 4.0;
+  }
+
   private SourceTable getTable(Scan scan, String source) {
     return StoredColumns.findTable(catalog, scan, source)
         .orElseThrow(

@@ -20,8 +20,11 @@ record Operand(
     boolean isColumn,
     boolean isNotNull,
     boolean isShort) {
-  /** {@code sql} is the column's qualified name. */
-  record Stored(String sql, NativeColumn column, Domain domain) {}
+  /**
+   * @param sql the column's qualified name
+   * @param isIndexed whether an index starts with the column
+   */
+  record Stored(String sql, NativeColumn column, Domain domain, boolean isIndexed) {}
 
   static Operand ofExpression(String sql, ValueKind kind) {
     return new Operand(sql, kind, null, "", false, false, true);

@@ -57,7 +57,14 @@ record ScanPrinter(SourceTable table, String alias, SqlDialect dialect) {
             : MySqlText.formatCast(
                 valueSql, kind == ValueKind.DECIMAL ? ValueKind.INTEGER : kind, dialect),
         kind,
-        domain == null ? null : new Operand.Stored(storedSql, column, domain),
+        domain == null
+            ? null
+            : new Operand.Stored(
+                storedSql,
+                column,
+                domain,
+                table.indexes().stream()
+                    .anyMatch(index -> index.columns().getFirst().equals(name))),
         table.name().name() + "." + column.name(),
         true,
         table.columns().stream().anyMatch(each -> each.name().equals(name) && each.isNotNull()),
@@ -94,12 +101,14 @@ record ScanPrinter(SourceTable table, String alias, SqlDialect dialect) {
         comparisons.printMembership(
             operand.deriveExpression(operand.sql()),
             guard.values().stream().map(value -> new Constant(value, type)).toList());
-    // The server would evaluate it for the constant of an equality, even if no row has that value.
+    // While it optimizes, the server evaluates a condition for the constant of an equality, and for
+    // the
+    // row of NULLs that stands for a missing primary key.
     return StatementTemplate.formatGuard(
-        isDeclared + " IS NOT TRUE",
+        operand.isNotNull() ? "NOT " + isDeclared : isDeclared + " IS NOT TRUE",
         QueryError.of(
             SqlState.CHECK_VIOLATION, guard.message() + "; crosswind check prints the value"),
-        !comparisons.needsRecheck(operand));
+        !comparisons.needsRecheck(operand) || !operand.isNotNull());
   }
 
   private QueryException createError(String sqlState, String message) {

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.stream.Stream;
 
 /** The clauses of one SELECT under construction, without its select list. */
@@ -69,17 +70,20 @@ final class SelectBlock {
     if (!listConjuncts().isEmpty()) {
       sql.append(" WHERE ").append(String.join(" AND ", listConjuncts()));
     }
-    sql.append(groupBy);
-    for (int index = 0; index < order.size(); index++) {
-      OrderKey key = order.get(index);
-      sql.append(index == 0 ? " ORDER BY " : ", ");
+    return sql.append(groupBy).append(formatOrderBy()).append(limit).toString();
+  }
+
+  /** Returns the whole clause after a space, or the empty string. */
+  String formatOrderBy() {
+    var sql = new StringJoiner(", ", " ORDER BY ", "").setEmptyValue("");
+    for (OrderKey key : order) {
       // MySQL sorts NULL below every value.
       if (!key.operand().isNotNull() && key.areNullsFirst() == key.isDescending()) {
-        sql.append(ComparisonPrinter.printNullTest(key.operand()))
-            .append(key.areNullsFirst() ? " DESC, " : ", ");
+        sql.add(
+            ComparisonPrinter.printNullTest(key.operand()) + (key.areNullsFirst() ? " DESC" : ""));
       }
-      sql.append(getSortableSql(key.operand())).append(key.isDescending() ? " DESC" : "");
+      sql.add(getSortableSql(key.operand()) + (key.isDescending() ? " DESC" : ""));
     }
-    return sql.append(limit).toString();
+    return sql.toString();
   }
 }

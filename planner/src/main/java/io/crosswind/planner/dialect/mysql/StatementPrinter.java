@@ -16,11 +16,13 @@ import io.crosswind.planner.algebra.Relation.Scan;
 import io.crosswind.planner.algebra.Relation.SetOperation;
 import io.crosswind.planner.algebra.Relation.SetOperator;
 import io.crosswind.planner.algebra.Relation.Sort;
+import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.SortKey;
+import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SourceTable;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Prints one statement. Each operator adds its clause to the SELECT of its input if that keeps the
@@ -69,7 +72,7 @@ final class StatementPrinter {
       case Join join -> printJoin(join);
       case Aggregate aggregate -> printAggregate(aggregate);
       case Sort sort -> printSort(sort.input(), sort.order());
-      case Limit limit -> printLimit(limit);
+      case Limit limit -> limit.hasTies() ? printLimitWithTies(limit) : printLimit(limit);
       case SetOperation union when union.operator() == SetOperator.UNION_ALL -> printUnion(union);
       default ->
           throw new IllegalArgumentException(
@@ -145,8 +148,7 @@ final class StatementPrinter {
   private SelectBlock printJoin(Join join) {
     SelectBlock left = printUnordered(join.left());
     SelectBlock right = printUnordered(join.right());
-    if (join.kind() == JoinKind.LEFT
-        && !join.right().columns().stream().map(right::getColumn).allMatch(Operand::isColumn)) {
+    if (needsDerivedTable(join, right)) {
       right = nestBlock(right, join.right().columns());
     }
     Map<Variable, Operand> rightColumns = new HashMap<>(right.columns);
@@ -182,6 +184,26 @@ final class StatementPrinter {
       case FULL -> throw new IllegalArgumentException("a MySQL source cannot evaluate a FULL JOIN");
     }
     return left;
+  }
+
+  /** MariaDB hashes no subquery with a further condition, but indexes a derived table. */
+  private boolean needsDerivedTable(Join join, SelectBlock right) {
+    return switch (join.kind()) {
+      case LEFT ->
+          !join.right().columns().stream().map(right::getColumn).allMatch(Operand::isColumn);
+      case SEMI, ANTI ->
+          dialect == SqlDialect.MARIADB
+              && !(join.right() instanceof Input)
+              && Scalars.listConjuncts(join.condition()).stream()
+                  .filter(conjunct ->
+                      conjunct instanceof Scalar.Comparison comparison
+                          && comparison.comparator() == Scalar.Comparator.EQUAL)
+                  .flatMap(conjunct -> Scalars.listVariables(conjunct).stream())
+                  .filter(join.right().columns()::contains)
+                  .map(variable -> right.getColumn(variable).stored())
+                  .noneMatch(stored -> stored != null && stored.isIndexed());
+      case INNER, FULL -> false;
+    };
   }
 
   private SelectBlock printAggregate(Aggregate aggregate) {
@@ -234,6 +256,47 @@ final class StatementPrinter {
               + (offset.equals("0") ? "" : " OFFSET " + offset);
     }
     return block;
+  }
+
+  /**
+   * MySQL has no WITH TIES. It ranks the rows whose first key is within that of the limit, which an
+   * index can find.
+   */
+  private SelectBlock printLimitWithTies(Limit limit) {
+    String count = ((Constant) limit.count()).text();
+    SelectBlock block = printSort(limit.input(), limit.order());
+    if (dialect == SqlDialect.MARIADB) {
+      block.limit = " FETCH FIRST " + count + " ROWS WITH TIES";
+      return block;
+    }
+    if (!Relations.contains(limit.input(), Limit.class::isInstance)
+        && !Relations.isVolatile(limit.input())) {
+      SelectBlock firstRows = printSort(limit.input(), limit.order().subList(0, 1));
+      firstRows.limit = " LIMIT " + count;
+      SelectBlock.OrderKey key = block.order.getFirst();
+      String isWithin =
+          "%s %s (SELECT %s(c0) FROM (%s) %s)"
+              .formatted(
+                  key.operand().getOrderSql(),
+                  key.isDescending() ? ">=" : "<=",
+                  key.isDescending() ? "MIN" : "MAX",
+                  firstRows.formatSelect(
+                      List.of(firstRows.order.getFirst().operand().getOrderSql() + " AS c0"), ""),
+                  createAlias());
+      block.conditions.add(
+          key.operand().isNotNull()
+              ? isWithin
+              : "(" + isWithin + " OR " + ComparisonPrinter.printNullTest(key.operand()) + ")");
+    }
+    var rank = new Variable(-aliasCount, Types.BIGINT);
+    block.columns.put(
+        rank,
+        Operand.ofExpression(
+            "RANK() OVER (" + block.formatOrderBy().strip() + ")", ValueKind.INTEGER));
+    SelectBlock ranked =
+        nestBlock(block, Stream.concat(limit.columns().stream(), Stream.of(rank)).toList());
+    ranked.conditions.add(ranked.getColumn(rank).sql() + " <= " + count);
+    return ranked;
   }
 
   private SelectBlock printUnion(SetOperation union) {

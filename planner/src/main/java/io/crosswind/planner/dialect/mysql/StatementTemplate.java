@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * expands. MySQL has no array parameters, so the inputs become literals. Not thread-safe.
  */
 public final class StatementTemplate {
+  /** The server parses each literal into an object of its own. */
+  public static final int MAX_INPUT_BYTE_COUNT = 8 << 20;
+
   private static final String QUOTED_NAME = "(?:`[^`]*+`)++";
 
   /** The other alternatives skip names, literals and comments, which are never placeholders. */

@@ -43,7 +43,7 @@ record MySqlTableInspector(MySqlConnection connection, SourceTable table)
 
   /** MySQL's text of an integer, or of an ASCII literal without an escape. */
   private static final String LITERAL_REGEX =
-      "_(?:utf8mb[34]|latin1|ascii)'([ -~&&[^'\\\\]]*+)'|-\\((\\d++)\\)|(\\d++)";
+      "_(?:utf8mb[34]|latin1|ascii|binary)'([ -~&&[^'\\\\]]*+)'|-\\((\\d++)\\)|(\\d++)";
 
   private static final Pattern LITERAL = Pattern.compile(LITERAL_REGEX);
   private static final Pattern QUOTED_FIELD = Pattern.compile("^$|[\"\\\\(),\\s]");
@@ -145,7 +145,9 @@ record MySqlTableInspector(MySqlConnection connection, SourceTable table)
                 ? "(?:" + name + "|" + bytes + ")"
                 : bytes;
     String literal =
-        isInteger ? "(?:-\\(\\d++\\)|\\d++)" : "_(?:utf8mb[34]|latin1|ascii)'[ -~&&[^'\\\\]]*+'";
+        isInteger
+            ? "(?:-\\(\\d++\\)|\\d++)"
+            : "_(?:utf8mb[34]|latin1|ascii|binary)'[ -~&&[^'\\\\]]*+'";
     String membership =
         "\\(%1$s (?:= |in \\()(?<values>%2$s(?:,%2$s)*+)\\)?\\)".formatted(operand, literal);
     List<Pattern> patterns =

@@ -115,6 +115,11 @@ final class Transaction {
           SqlState.SERIALIZATION_FAILURE,
           "the snapshot was taken without a lock on a table that the statement reads");
     }
+    if (statement.countInputBytes() > StatementTemplate.MAX_INPUT_BYTE_COUNT) {
+      throw StatementTemplate.createSizeError(
+          "the keys and rows to send exceed %d bytes"
+              .formatted(StatementTemplate.MAX_INPUT_BYTE_COUNT));
+    }
     var template = new StatementTemplate(statement.sql());
     String sql =
         statement.formatComment()
