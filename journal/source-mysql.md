@@ -30,11 +30,26 @@ Milliseconds for keys in a table of 1,000,000 rows, one run each on a busy machi
 
 - **"Dates compare exactly."** With an index on a `DATETIME(0)`, both servers matched `00:00:00` for `= '00:00:00.4'`: the lookup rounds its key and does not compare again. MySQL does the same for `TIMESTAMP`.
   So a stored column is compared only with literals of its own domain. An equality drops the others, and an inequality moves to the next value of the domain, which also handles infinities.
+- **`MAX` of text.** With `V` = `CONVERT(column USING utf8mb4) COLLATE ...`, MySQL's `SELECT MAX(V) ... GROUP BY V` returned `Ă©99` for a `cp1250` column's `é99`, and corrupted `utf16` too.
+  One generated query in about 9,000 found it. Counts, sums and the keys themselves were right in 99 statement shapes and five character sets, as was MariaDB. Extrema of text now run on nodes.
 - **`IS NULL`** matches a zero date in a `NOT NULL` column. `<=> NULL` does not.
 - **`SET max_error_count`** needs a privilege on MySQL. A statement with warnings that cannot be listed therefore fails.
 - **Any join may be pushed.** A join of a `DATE` with a `DATETIME` took 5 s for a few thousand rows on each side, as a nested loop. A pushed join now needs an equality of two like columns.
 - **Printing `timestamptz` in the session's zone at the gateway** would need the JDK's rules to equal PostgreSQL's. The gateway prints UTC, and the private PostgreSQL converts.
   Conditions on `now()` get a superset that is wide enough for any zone.
+
+## What only the workload found
+
+Thousands of generated executions had no difference, because a retry or a slower plan hides each of these.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| 18 restarts in 100 queries, for a row outside its partition's values | MariaDB evaluates the condition on a row of NULLs if a primary key lookup finds nothing | The guard ignores NULL in a `NOT NULL` column, and is volatile otherwise |
+| No MySQL partition was proven | After any `ALTER TABLE`, a constraint's literals print as `_binary'...'` | The proof accepts that form |
+| A top-N over joins read 78,216 rows for 50 | Row goals use `WITH TIES` | MariaDB's own clause; on MySQL, `RANK()` over the rows within the first key's bound. MariaDB cannot use that bound, because it never evaluates a subquery with a derived table while it optimizes. Its own clause still read the whole range in a test. |
+| A page after `(a, b) < (x, y)` read its whole range | Row comparisons are templates | They are expanded |
+| An unindexed `EXISTS` on text compared all pairs on MariaDB | It materializes only plain equalities | Its table becomes a derived table, which gets an index |
+| `max(version)` under a condition scanned the table | Only an unconditional extremum uses an index | It is printed as a top-N |
 
 ## Snapshots
 

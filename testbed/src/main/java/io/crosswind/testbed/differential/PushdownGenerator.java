@@ -81,8 +81,9 @@ final class PushdownGenerator {
           targets.isEmpty()
               ? ""
               : " GROUP BY " + listPositions(targets.size()).collect(joining(", "));
-      targets.add(generateAggregate(columns));
-      targets.add(generateAggregate(columns));
+      for (int count = choices.drawInt(1, 2); count > 0; count--) {
+        targets.add(generateAggregate(columns));
+      }
     }
     return "SELECT %s FROM %s%s%s%s"
         .formatted(

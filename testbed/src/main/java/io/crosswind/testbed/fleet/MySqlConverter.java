@@ -225,7 +225,7 @@ record MySqlConverter(
     if (type.equals("text")
         && !values.isEmpty()
         && values.size() < MAX_ENUM_LABEL_COUNT
-        && values.stream().allMatch(value -> value.matches("[\\p{L}']+"))) {
+        && values.stream().allMatch(value -> value.matches("[\\p{L}']{1,60}"))) {
       types.add(
           values.reversed().stream()
               .map(value -> value.replace("'", "''"))

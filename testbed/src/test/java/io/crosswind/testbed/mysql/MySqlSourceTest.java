@@ -73,6 +73,7 @@ class MySqlSourceTest {
       CREATE TABLE first (id INT PRIMARY KEY); INSERT INTO first VALUES (1);
       CREATE TABLE second (id INT PRIMARY KEY, version INT); INSERT INTO second SELECT id, 1 FROM large WHERE id < 20000;
       CREATE TABLE changed (id INT); INSERT INTO changed VALUES (1);
+      CREATE TABLE encoded (name VARCHAR(8) CHARSET utf16); INSERT INTO encoded VALUES ('a'), ('é99'), ('Z'), ('a');
       ANALYZE TABLE large, first, second
       """;
 
@@ -116,6 +117,12 @@ class MySqlSourceTest {
             fixture.executeQuery(
                 "SELECT xmin_ FROM my.types WHERE j <> 24 AND o < 'b' AND n = '€' AND h AND c::bigint - 50 < 0"))
         .isEqualTo("7");
+  }
+
+  @Test
+  void computesTheExtremumOfAGroupKeyInAnotherCharacterSet() {
+    assertThat(fixture.executeQuery("SELECT max(name) FROM my.encoded GROUP BY name").lines())
+        .containsExactlyInAnyOrder("a", "é99", "Z");
   }
 
   @Test
@@ -169,11 +176,17 @@ class MySqlSourceTest {
             fixture.executeQuery(
                 "SELECT count(*) FROM pg.searched_ids w JOIN my.large l ON l.code = 'c' || w.id"))
         .isEqualTo("30");
+    assertThat(fixture.executeQuery("SELECT max(id) FROM my.large WHERE zero = 0"))
+        .isEqualTo("99999");
+    assertThat(countScannedRows() - scannedRowCount).isLessThan(50_000);
     assertThat(
             fixture.executeQuery(
                 "SELECT id FROM my.large WHERE (id, zero) < (90000, 0) ORDER BY id DESC FETCH FIRST 2 ROWS WITH TIES"))
         .isEqualTo("89999\n89998");
-    assertThat(countScannedRows() - scannedRowCount).isLessThan(50_000);
+    // MariaDB's WITH TIES reads the whole range; see docs/known-issues.md.
+    if (getProduct() == MySqlProduct.MYSQL) {
+      assertThat(countScannedRows() - scannedRowCount).isLessThan(50_000);
+    }
   }
 
   @Test

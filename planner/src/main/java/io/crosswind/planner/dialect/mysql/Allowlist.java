@@ -170,8 +170,9 @@ record Allowlist(Constants constants, StoredColumns columns, boolean hasByteOrde
               && (kind == ValueKind.INTEGER
                   || (kind == ValueKind.DECIMAL
                       && (!columns.hasWideDecimal() || NumberRange.find(argument).isPresent())));
+      // MySQL converts the argument of MIN and MAX twice if the same text is a group key.
       case "min", "max", "bool_and", "bool_or", "every" ->
-          canGroup(argument) && hasSameOrder(argument.type());
+          kind != ValueKind.TEXT && canGroup(argument);
       default -> false;
     };
   }

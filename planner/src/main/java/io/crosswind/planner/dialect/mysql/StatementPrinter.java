@@ -3,6 +3,7 @@ package io.crosswind.planner.dialect.mysql;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
+import io.crosswind.planner.algebra.AggregateCall;
 import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Aggregate;
@@ -207,7 +208,7 @@ final class StatementPrinter {
   }
 
   private SelectBlock printAggregate(Aggregate aggregate) {
-    SelectBlock block = printUnordered(aggregate.input());
+    SelectBlock block = limitToExtremum(aggregate, printUnordered(aggregate.input()));
     List<Operand> operands = new ArrayList<>();
     for (Variable key : aggregate.keys()) {
       Operand operand = block.readColumn(key);
@@ -229,6 +230,33 @@ final class StatementPrinter {
                 .collect(joining(", ", " GROUP BY ", " ORDER BY NULL"));
     return createBlock(
         block.formatSelect(listTargets(operands), groupBy), aggregate.columns(), operands);
+  }
+
+  /** Under a condition, the server reads a lone extremum from an index only as a top-N. */
+  private SelectBlock limitToExtremum(Aggregate aggregate, SelectBlock block) {
+    AggregateCall call = aggregate.calls().size() == 1 ? aggregate.calls().getFirst() : null;
+    if (call == null
+        || !aggregate.keys().isEmpty()
+        || call.filter() != null
+        || block.listConjuncts().isEmpty()
+        || block.fromItems.size() > 1
+        || !call.routine().name().matches("min|max")
+        || !(call.arguments().getFirst() instanceof Variable variable)) {
+      return block;
+    }
+    Operand column = block.getColumn(variable);
+    if (column.stored() == null || !column.stored().isIndexed() || column.kind().isString()) {
+      return block;
+    }
+    block.conditions.add("(NOT " + ComparisonPrinter.printNullTest(column) + ")");
+    block.order =
+        List.of(
+            new SelectBlock.OrderKey(
+                column.withNotNull(true), call.routine().name().equals("max"), false));
+    block.limit = " LIMIT 1";
+    SelectBlock firstRow = nestBlock(block, List.of(variable));
+    firstRow.order = List.of();
+    return firstRow;
   }
 
   /** An empty {@code order} keeps that of the input. */
