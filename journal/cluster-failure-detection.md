@@ -78,3 +78,6 @@ A later run of each fault, with the same fleet on three cores at 15 queries a se
 
 In that rolling restart, 10 SQL queries failed on connections that were open at the stopping coordinator, and 24 were refused while it warmed up on saturated cores. One gateway
 exited 3 s before its successor had logged in. A stopping node now ends idle sessions, and waits up to 4 s for its servers to move.
+
+`faults --count 7 --rate 5 --overlap 1` with kills, stops, pauses and isolations, on three cores that it shared with a test run, had no violation in 763 answers.
+Its six takeovers took at most 3.4 s, although short queries took up to 22 s. Overlapping faults, under which takeovers of 75 s were once seen, were not repeated.
