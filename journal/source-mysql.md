@@ -62,3 +62,16 @@ Waiting DDL is invisible without `PROCESS`, but it blocks a new read lock. The c
 Views are omitted: their tables, engines and volatile functions cannot be verified with `SELECT` alone. MariaDB's constraints prove nothing, because a session can turn them off.
 
 Fencing and the budget use named locks, which need no privilege. Lock names cannot be listed, so the epoch is one lock for each set bit.
+
+## Results
+
+One run each, on three cores that other work shared.
+
+| Check | Result |
+|---|---|
+| Differential: one node, four of six sources on MySQL or MariaDB, random collations | About 9,270 executions with one difference, `MAX` of text; 9,588 after its fix, with none |
+| 28 faults at 5 queries/s, MariaDB | No violation; 1,166 answers checked |
+| The same with random plans, MySQL | No violation; 1,022 answers checked. An earlier run at a load average of 150, before `max` became a top-N, had 11 queries of 100 to 180 s and no wrong answer. |
+| Benchmark: 100 queries at scale 0.1, two of five sources on MySQL or MariaDB | Median 0.318 s against 0.328 s with PostgreSQL alone; p99 0.75 s against 0.57 s |
+
+Not run: MySQL 8, MariaDB 11, and differential runs with several nodes.
