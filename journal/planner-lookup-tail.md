@@ -44,3 +44,15 @@ That showed no gain by itself: the mean propagation stayed at 271 to 273 ms, and
 
 With shifting links, 436 queries had a p99 slowdown of 3.6 before, and 2.9 with the first three changes and [backup routes](exchange-backup-routes.md). The first run had busier cores.
 What remains is chains with 410 to 490 ms of propagation, on links with up to half as much delay again. In healthcare it is months, which send 3 to 8 MB of uuid keys that do not compress.
+
+## Against the earlier build
+
+`28473069` and `4b811e01`, which has other changes too, ran alternately on logistics at scale 0.5: the same 276 queries without whole tables, under three traces of shifting links. Sources were **not slowed**, and the five cores were on a busy machine.
+All six runs returned equal rows.
+
+| | p50 ms | p99 slowdown | Median estimate error, % | Mean time at sources, ms |
+|---|---|---|---|---|
+| `28473069` | 360, 361, 352 | 2.6, 6.2, 2.4 | 4.1, 4.6, 4.1 | 63, 161, 68 |
+| `4b811e01` | 350, 359, 352 | 2.1, 2.2, 2.2 | 3.2, 5.1, 3.2 | 38, 41, 41 |
+
+The 6.2 came with more than twice the time at sources, and may be the machine's load. The goals of 280 ms and 2.0 are missed.
