@@ -86,5 +86,17 @@ That rehearsal shows plans and answers, but no times: each server's probes see t
 Five sources of 1 GB on disks of 60 MB/s (`up --workload archive --scale 1 --disk-mb-s 60`), with new nodes, steady conditions and a busy host. The median error was 16% for 15 month queries, and 8% for six
 scans and joins of whole tables. The first three month queries were 29 to 62% too low, and one later one was five times too high.
 
+## The second run on 60 sources
+Month queries took 5.4 s at the median and at most 18 s, and their estimates missed by 40%. The reports showed four causes. The changes have plan tests, and no measurement of their own.
+
+| Evidence | Cause | Change |
+|---|---|---|
+| A day's predicted range had 30 rows, and 1.3 million keys were sent after it: up to 7.4 s. A month's range was then estimated at 700 rows instead of 5.3 million. | PostgreSQL ignores `ORDER BY order_date` beside `order_date = d`, so the first and the last row were the same. The work model learned that for all ranges. | The equality is written as two inequalities |
+| A scan of 176 million rows was estimated at 413 million | The surplus of lookups was partly assigned to their filter on the partition column | A filter that keeps every row is as certain as the table's size |
+| Six races, all lost, of a range read against the same read | The disk was slow, and the gateway had already checked the plan | No such rival for a checked search that returns rows |
+| A statement was cancelled after 0.7 s, and sent again 0.3 s later | Link estimates dip while transfers start | A change of shape that abandons work must still win after a tenth of the new plan's time, up to 1 s |
+
+The rest seems to be the machines: a month's 620 MB often took 4 to 5 s at its source, and a scan of 19 GB 127 to 177 s. The 11 switches of one such query were all changes of a transfer's route.
+
 ## What remains
 - One later export on the real sources kept the serial plan (12.7 s), for a reason that was not found. In another search the greedy choice was a full scan, and only a trial found the prediction.

@@ -34,7 +34,7 @@ two candidates, the running plan and the cheapest one from scratch, and the seco
 | Link cliff, no replica | 0.65 | 3.1 | 9.2 |
 
 The first case misses a gain of 3. A move starts again on a new snapshot, so after an event at 15% even instant detection gains only 3.55 / 1.15 = 3.1.
-Without a replica, no plan avoids a slow server.
+With `--length 30` the same case took 35.6 s against 104.6 s, a gain of 2.94 (undisturbed 33 s; one run each, on a busy host). Without a replica, no plan avoids a slow server.
 
 ## Slow links
 

@@ -111,7 +111,7 @@ public final class Replanner {
               }
               return hasStarted;
             },
-            best -> schedule.confirmSwitch(best, elapsedSeconds) || hasRowViolation);
+            best -> schedule.confirmSwitch(plan, best, elapsedSeconds) || hasRowViolation);
     if (planSwitch.isPresent()) {
       switchCount++;
       schedule.expectRemainder(planSwitch.get().prediction(), elapsedSeconds);

@@ -2,6 +2,7 @@ package io.crosswind.planner.adaptive;
 
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.RemainingWork;
+import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import java.util.HashMap;
@@ -36,6 +37,9 @@ public final class ReviewSchedule {
    * this fraction of the work that it would abandon.
    */
   private static final double CONFIRMATION_FRACTION = 0.05;
+
+  /** A change of the plan's shape must still win after this fraction of the new plan's time. */
+  private static final double SETTLING_FRACTION = 0.1;
 
   private final boolean reviewsEachStage;
 
@@ -146,15 +150,25 @@ public final class ReviewSchedule {
   /**
    * Returns whether every search has found a switch for long enough; {@code best} is this one's.
    */
-  boolean confirmSwitch(Optional<Comparison> best, double elapsedSeconds) {
+  boolean confirmSwitch(Plan running, Optional<Comparison> best, double elapsedSeconds) {
     confirmationSeconds =
         best.map(each ->
                 Math.min(
                     confirmationSeconds,
                     elapsedSeconds
-                        + CONFIRMATION_FRACTION * Math.min(elapsedSeconds, each.lostSeconds())))
+                        + Math.max(
+                            CONFIRMATION_FRACTION * Math.min(elapsedSeconds, each.lostSeconds()),
+                            computeSettlingSeconds(running, each))))
             .orElse(Double.POSITIVE_INFINITY);
     return confirmationSeconds < elapsedSeconds + MIN_INTERVAL_SECONDS;
+  }
+
+  /** A link's estimate dips while a query's transfers start, which is no reason to cancel one. */
+  private static double computeSettlingSeconds(Plan running, Comparison comparison) {
+    return comparison.lostSeconds() > 0
+            && SwitchKind.classifySwitch(running, comparison.candidate()) == SwitchKind.PLAN
+        ? Math.min(MAX_INTERVAL_SECONDS, SETTLING_FRACTION * comparison.prediction().seconds())
+        : 0;
   }
 
   void recordSearch(Prediction remainder, double elapsedSeconds) {

@@ -97,7 +97,7 @@ final class ScanModel {
     }
     matchedRowCount = sourceShares.values().stream().mapToDouble(Double::doubleValue).sum();
     sourceShares.replaceAll((_, rowCount) -> rowCount / matchedRowCount);
-    quantities = new ScanQuantities(scan, conjuncts, matchedRowCount);
+    quantities = new ScanQuantities(scan, conjuncts, matchedRowCount, totalRowCount);
     isFilterOnOneColumn = conjunctsByColumn.size() == 1;
 
     Map<Variable, Double> keptFractions = new HashMap<>();

@@ -22,14 +22,17 @@ final class ScanQuantities {
   private final long filterHash;
 
   /** Statistics err differently for rare and for common values, by {@code matchedRowCount}. */
-  ScanQuantities(Scan scan, List<Scalar> conjuncts, double matchedRowCount) {
+  ScanQuantities(Scan scan, List<Scalar> conjuncts, double matchedRowCount, double totalRowCount) {
     for (int index = 0; index < scan.columns().size(); index++) {
       names.put(scan.columns().get(index), scan.columnNames().get(index));
     }
     tableHash = scan.table().hashCode();
     filterHash = Fingerprints.hashScalars(tableHash, conjuncts, names);
+    // A filter that only selects partitions must not take the blame for the errors of its keys.
     rows =
-        (conjuncts.isEmpty() ? Quantity.Kind.TABLE_ROWS : Quantity.Kind.FILTERED_ROWS)
+        (conjuncts.isEmpty() || matchedRowCount > 0.9999 * totalRowCount
+                ? Quantity.Kind.TABLE_ROWS
+                : Quantity.Kind.FILTERED_ROWS)
             .of(Fingerprints.mix(filterHash, Math.round(Math.log10(matchedRowCount))));
     filterSeconds =
         (conjuncts.stream().anyMatch(each -> countRowCalls(each) > 0)

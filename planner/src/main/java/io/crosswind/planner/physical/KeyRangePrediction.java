@@ -243,11 +243,21 @@ final class KeyRangePrediction {
   }
 
   private Aggregate createExtremes() {
+    // PostgreSQL ignores the order of a column that equals a constant, and returns one row twice.
+    List<Scalar> inequalities =
+        bounds.stream()
+            .flatMap(bound ->
+                bound instanceof Comparison(var comparator, var column, var value)
+                        && comparator == Comparator.EQUAL
+                    ? Stream.of(Comparator.GREATER_OR_EQUAL, Comparator.LESS_OR_EQUAL)
+                        .<Scalar>map(each -> new Comparison(each, column, value))
+                    : Stream.of(bound))
+            .toList();
     List<Relation> ends =
         Stream.of(false, true)
             .map(isLast ->
                 new Limit(
-                    Relations.filter(scan, bounds),
+                    Relations.filter(scan, inequalities),
                     List.of(new SortKey(orderColumn, isLast, isLast)),
                     Limit.NO_OFFSET,
                     Constant.ofBigint(1),

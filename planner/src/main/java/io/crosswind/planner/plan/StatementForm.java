@@ -31,6 +31,10 @@ public enum StatementForm {
 
   private static final double MAX_ORDERED_PAGE_COUNT = 100;
 
+  private static final double MIN_CHECKED_SECONDS = 0.25;
+  private static final double MIN_CHECKED_ROUND_TRIP_COUNT = 20;
+  private static final long MAX_CHECKED_INPUT_BYTE_COUNT = 128 * 1024;
+
   private final String description;
   private final String comment = " /* form=" + name().toLowerCase(Locale.ROOT) + " */";
 
@@ -40,6 +44,22 @@ public enum StatementForm {
 
   public String getDescription() {
     return description;
+  }
+
+  /**
+   * Returns whether the gateway asks for the plan of a statement that only searches indexes, and so
+   * rules out a scan. A race replaces a shorter statement within twice its time plus 1 s, and more
+   * keys take long to send and to plan twice.
+   */
+  public static boolean isWorthPlanCheck(
+      List<PageReads> pageReads, double idleSeconds, double roundTripSeconds, long inputByteCount) {
+    return idleSeconds
+            >= Math.max(MIN_CHECKED_SECONDS, MIN_CHECKED_ROUND_TRIP_COUNT * roundTripSeconds)
+        && inputByteCount <= MAX_CHECKED_INPUT_BYTE_COUNT
+        && pageReads.stream()
+            .allMatch(reads ->
+                reads.access() == PageReads.Access.INDEX
+                    && reads.indexUse() == PageReads.IndexUse.UNSPECIFIED);
   }
 
   /** Returns the form of a stage at a server. */

@@ -106,6 +106,8 @@ final class StatementForms {
     return Stream.of(StatementForm.values())
         .filter(form -> form != StatementForm.classifyStage(late) && form.appliesTo(planned))
         .filter(form -> isDivided || form != StatementForm.UNDIVIDED)
+        .filter(
+            form -> form != StatementForm.INDEXED || !isCheckedSearch(late, costModel, progress))
         .map(form ->
             plan.mapStages(stage ->
                 isStatement(stage)
@@ -137,6 +139,25 @@ final class StatementForms {
 
   List<WorkModel.Sample> listSamples() {
     return samples;
+  }
+
+  /** Such a statement is late for its disk, which the same search beside it would only share. */
+  private static boolean isCheckedSearch(
+      Stage late, CostModel costModel, ExecutionProgress progress) {
+    DispatchedStage dispatched = progress.stages().get(late.id());
+    if (dispatched == null || dispatched.progress().rowCount() == 0) {
+      return false;
+    }
+    Work work = dispatched.stage().work().expected();
+    return StatementForm.isWorthPlanCheck(
+        work.pageReads(),
+        costModel.getLoad(late.site()).computeIdleSeconds(work),
+        costModel.predictStageSeconds(late.site(), new Work(0, 0, 0), 0),
+        late.inputs().stream()
+            .flatMap(input -> input.producerIds().stream())
+            .flatMap(id -> Stream.ofNullable(progress.stages().get(id)))
+            .mapToLong(producer -> producer.progress().byteCount())
+            .sum());
   }
 
   private StatementForm chooseForm(Stage planned) {

@@ -1,6 +1,7 @@
 package io.crosswind.server.source;
 
 import io.crosswind.planner.plan.PageReads;
+import io.crosswind.planner.plan.StatementForm;
 import io.crosswind.planner.schema.TableTraits;
 import io.micrometer.core.instrument.Metrics;
 import java.util.List;
@@ -13,17 +14,8 @@ import java.util.function.Supplier;
  * each page once; a needless scan costs the whole table. See journal/statement-overruns.md.
  */
 final class PlanCheck {
-  /** A race replaces a shorter statement within twice its time plus 1 s. */
-  private static final double MIN_IDLE_SECONDS = 0.25;
-
-  /** The question then adds at most a tenth to the statement's time. */
-  private static final double MIN_ROUND_TRIP_COUNT = 20;
-
   /** A scan of the table must read this many times the pages of the search. */
   private static final double MIN_PAGE_RATIO = 4;
-
-  /** More keys take long to send and to plan twice, and have hints of their own. */
-  private static final long MAX_INPUT_BYTE_COUNT = 128 * 1024;
 
   private PlanCheck() {}
 
@@ -42,8 +34,11 @@ final class PlanCheck {
             .map(reads -> reads.table().name())
             .toList();
     if (searchedTables.isEmpty()
-        || server.getDisk().predictIdleSeconds(statement)
-            < Math.max(MIN_IDLE_SECONDS, MIN_ROUND_TRIP_COUNT * server.getRoundTripSeconds())
+        || !StatementForm.isWorthPlanCheck(
+            statement.pageReads(),
+            server.getDisk().predictIdleSeconds(statement),
+            server.getRoundTripSeconds(),
+            statement.countInputBytes())
         || !isCheckable(statement)
         || server.hasSerialSnapshots()) {
       return statement;
@@ -65,18 +60,10 @@ final class PlanCheck {
         : statement;
   }
 
-  /**
-   * Planning a view can run its functions, and a statement with hints has been steered already. If
-   * a forbidden scan is needed, its penalty makes the costs of all join orders tie.
-   */
+  /** Planning a view can run its functions. */
   private static boolean isCheckable(SourceStatement statement) {
     return statement.chunking() == null
         && statement.range().isEmpty()
-        && statement.countInputBytes() <= MAX_INPUT_BYTE_COUNT
-        && statement.tables().stream().allMatch(table -> table.traits().equals(TableTraits.STORED))
-        && statement.pageReads().stream()
-            .allMatch(reads ->
-                reads.access() == PageReads.Access.INDEX
-                    && reads.indexUse() == PageReads.IndexUse.UNSPECIFIED);
+        && statement.tables().stream().allMatch(table -> table.traits().equals(TableTraits.STORED));
   }
 }

@@ -20,6 +20,7 @@ import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
+import io.crosswind.planner.plan.StatementForm;
 import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.search.PlanSpace;
@@ -201,6 +202,39 @@ class LargeFleetPlanTest {
               () -> 0)
           .forEach(workModel::recordSample);
     }
+  }
+
+  @Test
+  void predictsTheKeysOfOneDayFromItsFirstAndLastRow() {
+    Plan plan =
+        createPlan(
+            "SELECT sum(s.weight * o.amount) FROM orders o JOIN shipments s ON s.order_id = o.id WHERE o.branch = 3 AND s.depot IN (9, 16) AND o.order_date = DATE '2022-03-01'");
+    assertThat(listStatements(plan))
+        .filteredOn(each -> each.sql().contains("LIMIT"))
+        .singleElement()
+        .matches(each ->
+            each.sql().contains("\"order_date\" <=") && !each.sql().contains("\"order_date\" = "));
+  }
+
+  @Test
+  void racesNoSecondSearchAgainstACheckedOneThatReturnsRows() {
+    PlanSpace space =
+        createPlanSpace(
+            LargeFleet.OF_20_GB, "SELECT id, amount FROM orders o WHERE branch = 3 AND " + MONTH);
+    CostModel costModel = createCostModel(LargeFleet.createCluster());
+    Plan plan = space.choosePlan(costModel, ExecutionProgress.NOT_STARTED, new SplittableRandom(1));
+    Stage read = plan.stages().getFirst();
+    var late = new StageProgress(StageProgress.State.RUNNING, 900_000, 14_000_000, 0, 0, 9, 0);
+    var progress =
+        new ExecutionProgress(
+            Map.of(read.id(), new ExecutionProgress.DispatchedStage(read, late, List.of())),
+            Map.of(),
+            Set.of(),
+            Set.of());
+
+    assertThat(space.listRivals(plan, read, true, costModel, progress))
+        .extracting(rival -> StatementForm.classifyStage(rival.stages().getFirst()))
+        .containsExactly(StatementForm.SCANNED);
   }
 
   @Test
