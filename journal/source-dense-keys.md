@@ -21,6 +21,7 @@ The planner prints the statement once more, cut around the key condition, and co
 and leaves the other keys in the array. The condition is `(k BETWEEN ... OR k = ANY (...)) AND CASE ... END`: an index can search the first conjunct, and the second is exact by itself.
 
 - Text keys qualify if they end in digits. The range must contain them under the column's collation, so custom ICU rules exclude them, and so does a histogram with values of several lengths.
+- A hash index, or one with `text_pattern_ops` or another collation, finds keys but no range, so the source would scan the table. Such an index does not qualify.
 - The source may evaluate the scan's other conditions on rows between the keys, so none of them may be able to fail.
 - A table that is not stored in the key's order qualifies only if four of five values in the range are keys.
 

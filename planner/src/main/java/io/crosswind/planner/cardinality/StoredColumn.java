@@ -31,7 +31,8 @@ record StoredColumn(SourceTable table, String name) {
   boolean isUnique() {
     List<String> columns = List.of(name);
     return table.primaryKey().equals(columns)
-        || table.indexes().contains(new SourceTable.Index(columns, true));
+        || table.indexes().stream()
+            .anyMatch(index -> index.isUnique() && index.columns().equals(columns));
   }
 
   /** Without statistics, an index suggests that its first column is selective. */

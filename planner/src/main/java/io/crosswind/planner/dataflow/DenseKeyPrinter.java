@@ -209,7 +209,10 @@ final class DenseKeyPrinter {
         && !table.mapping().expressions().containsKey(columnName);
   }
 
-  /** Returns 0 unless {@code table} is stored in PostgreSQL, with an index on the plain column. */
+  /**
+   * Returns 0 unless {@code table} is stored in PostgreSQL, with an index that can search a range
+   * of the plain column.
+   */
   private double computeMaxSpanPerKey(SourceTable table, String columnName) {
     TableTraits traits = table.traits();
     ColumnStatistics statistics = table.columnStatistics().get(columnName);
@@ -220,7 +223,8 @@ final class DenseKeyPrinter {
         || table.mapping().guard() != null
         || table.mapping().widenedIntegers().containsKey(columnName)
         || table.indexes().stream()
-            .noneMatch(index -> index.columns().getFirst().equals(columnName))) {
+            .noneMatch(index ->
+                !index.isEqualityOnly() && index.columns().getFirst().equals(columnName))) {
       return 0;
     }
     // Text of several lengths is not sorted by its numbers.

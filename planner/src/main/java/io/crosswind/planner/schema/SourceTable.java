@@ -74,8 +74,17 @@ public record SourceTable(
         false);
   }
 
-  /** A valid, non-partial index on plain columns. */
-  public record Index(List<String> columns, boolean isUnique) {}
+  /**
+   * A valid, non-partial index on plain columns.
+   *
+   * @param isEqualityOnly whether it cannot search a range of its first column: it is a hash index,
+   *     or has another operator class or collation than the column's default
+   */
+  public record Index(List<String> columns, boolean isUnique, boolean isEqualityOnly) {
+    public Index(List<String> columns, boolean isUnique) {
+      this(columns, isUnique, /* isEqualityOnly= */ false);
+    }
+  }
 
   /**
    * Returns the FROM item that has {@link #columns} by name, and {@code ctid} if the table is a

@@ -179,7 +179,9 @@ record StoredPartition(
       if (!prefix.isEmpty()) {
         indexes.add(
             new SourceTable.Index(
-                prefix, index.isUnique() && prefix.size() == index.columns().size()));
+                prefix,
+                index.isUnique() && prefix.size() == index.columns().size(),
+                index.isEqualityOnly()));
       }
     }
     return new SourceTable(

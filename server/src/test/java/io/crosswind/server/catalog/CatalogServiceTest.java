@@ -131,6 +131,22 @@ class CatalogServiceTest {
   }
 
   @Test
+  void marksIndexesThatCannotSearchARange() throws IOException {
+    server.executeScript(
+        "a",
+        """
+        CREATE INDEX a ON orders USING hash (id); CREATE INDEX b ON orders (note varchar_pattern_ops);
+        CREATE INDEX c ON orders (note COLLATE "POSIX"); CREATE INDEX d ON orders (note DESC)\
+        """);
+
+    LogicalTable orders = startNodes(createConfig("b", TABLES)).getCatalog().tables().get(ORDERS);
+
+    assertThat(orders.partitions().getFirst().table().indexes())
+        .extracting(SourceTable.Index::isEqualityOnly)
+        .containsExactly(true, true, true, false, false, false);
+  }
+
+  @Test
   void mergesPartitionsByColumnNameWithStatistics() throws IOException {
     LogicalTable orders = startNodes(createConfig("b", TABLES)).getCatalog().tables().get(ORDERS);
     assertThat(orders.columns())

@@ -138,6 +138,16 @@ class PlanChoiceTest {
   }
 
   @Test
+  void offersNoRangesToAHashIndex() {
+    String sql =
+        "SELECT r.total FROM users u JOIN receipts r ON r.hashed_id = u.team WHERE u.tier = 'a'";
+
+    assertThat(listStatements(createPlan(sql)))
+        .anyMatch(each -> each.sql().contains("ANY"))
+        .allMatch(each -> each.denseKeyRead() == null);
+  }
+
+  @Test
   void findsAnIndexedMaximumWithoutAScan() {
     assertThat(listStatements(createPlan("SELECT max(entry_id) FROM visits")))
         .allMatch(each -> each.chunking() == null && each.sql().contains("max"));

@@ -101,7 +101,7 @@ final class PlanFixtures {
                 "receipts",
                 List.of("billing"),
                 1_000_000,
-                "serial_id integer 1000000, total integer 9000"),
+                "serial_id integer 1000000, hashed_id integer 1000000, total integer 9000"),
             createTable("accounts", List.of("crm"), 100_000, "code_id varchar 100000"),
             createTable("cards", List.of("billing"), 100_000, "code_id varchar 100000"),
             createTable("tariffs", List.of("crm"), 1_000_000, "code_id numeric(10,2) 1000000"),
@@ -125,7 +125,8 @@ final class PlanFixtures {
   /**
    * Each column is "name type distinct_count". Columns whose name ends in "id" are indexed, "key"
    * is the primary key of a heap table, "day_id", "entry_id" and "serial_id" are in the order of
-   * the pages, "serial_id" has a histogram, and "body" is wide.
+   * the pages, "serial_id" has a histogram, "hashed_id" is like it with a hash index, and "body" is
+   * wide.
    */
   private static LogicalTable createTable(
       String name, List<String> sources, int rowCount, String definitions) {
@@ -147,10 +148,15 @@ final class PlanFixtures {
               TEXT_WIDTHS.getOrDefault(parts.get(0), 6),
               List.of(),
               List.of(),
-              parts.get(0).equals("serial_id") ? List.of("1", parts.get(2)) : List.of(),
-              Set.of("day_id", "entry_id", "serial_id").contains(parts.get(0)) ? 1 : 0));
+              Set.of("serial_id", "hashed_id").contains(parts.get(0))
+                  ? List.of("1", parts.get(2))
+                  : List.of(),
+              Set.of("day_id", "entry_id", "serial_id", "hashed_id").contains(parts.get(0))
+                  ? 1
+                  : 0));
       if (parts.get(0).endsWith("id")) {
-        indexes.add(new SourceTable.Index(List.of(parts.get(0)), false));
+        indexes.add(
+            new SourceTable.Index(List.of(parts.get(0)), false, parts.get(0).equals("hashed_id")));
       }
     }
     boolean hasKey = statistics.containsKey("key");

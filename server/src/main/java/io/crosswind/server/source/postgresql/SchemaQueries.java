@@ -263,6 +263,10 @@ final class SchemaQueries {
           ORDER BY position),
         'indexes', ARRAY(
           SELECT json_build_object('isUnique', indisunique AND indimmediate AND %3$s,
+            'isEqualityOnly', am.amname = 'hash' OR NOT EXISTS (
+              SELECT FROM pg_opclass o, pg_attribute a
+              WHERE o.oid = indclass[0] AND opcdefault
+                AND attrelid = c.oid AND attnum = indkey[0] AND attcollation = indcollation[0]),
             'columns', ARRAY(
               SELECT (SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum = key)
               FROM unnest(indkey::int2[]) WITH ORDINALITY AS k (key, position)
