@@ -18,7 +18,7 @@ The wait is the work ahead over that rate. Later arrivals barely change it, so i
 | Unmeasured work | `SlowStart` stays. | Charging an upper quantile, which would refuse a first burst that takes 2 s. |
 | Refusal before planning | If each of the shape's last four plans would be refused. A query that passes is charged during its planning. | The last plan alone: placement varies. |
 
-`CoordinatorQueue`, `OperatorSlots` and the stall reports stay too. The package did not shrink: it has 48 named constants instead of 39, with the groups' limits.
+`CoordinatorQueue`, `OperatorSlots` and the stall reports stay too. The package did not shrink: it has over 50 named constants instead of 39, with the groups' limits.
 
 ## What failed
 
@@ -29,6 +29,26 @@ The wait is the work ahead over that rate. Later arrivals barely change it, so i
 | Charges expire 5 s after their prediction; the rate is measured only while a query waits | Starved queries stopped counting, and the overload was forgotten: 12 of 65 late, up to 24 s. | On a contended node they count more and longer, and the rate is measured whenever the resource is full. |
 | A query starts at the latest `max_queue_ms` after its predicted time | That alone made it late. | Twice the prediction plus half of `max_queue_ms` |
 | Charging each reader of a shared result replaces the limit on a group's members | `SharedResultHeapTest` lost its node. | Both apply. |
+| Every started query holds capacity until a fraction of `max_queue_ms` has passed | Idle cursors filled an idle node, and with a huge `max_queue_ms` the next query waited forever. | A query that waits only for its client holds no node, and the timeout is at most 5 s. |
+| Every charged query queues, and every started one loads its nodes | On 60 sources of 20 GB, a burst of 200 was bound by their disks, and yet lookups waited 2 to 3 s for a node, which refused four queries. | Cheap queries never wait. One with a slow stage at a source does not count at nodes, and a scan's latency is that of all its chunks. |
+
+## The matrix
+
+`overload LOAD --multiple 10,5,2 --duration-s 10 --capacity-s 10 --pause-s 4`, with one core for each of three nodes, one for the sources and one for the clients; all six loads at once on 32 cores.
+Three alternating runs of each version, before the last two changes above. The host was contended in the first pair, and a timeout cut off five cells before and two after. The figures are medians.
+Clients are 60 ms from two of the nodes, and that is part of a refusal's time.
+
+| Load | Goodput at 10x, 5x and 2x before, a second | After | Late in all runs, before; after | Refusals' p99 at 10x, before; after |
+|---|---|---|---|---|
+| `source` | 4.1, 4.8, 5.0 | 4.1, 5.4, 5.6 | 0; 0 | 0.10; 0.10 s |
+| `link` | 13.6, 20.6, 19.7 | 21.0, 18.3, 20.1 | 20; 0 | 7.2; 2.5 s |
+| `source_link` | 5.0, 4.5, 3.8 | 4.4, 4.4, 4.6 | 0; 0 | 0.16; 0.07 s |
+| `node_cpu` | 5.3, 6.9, 7.7 | 6.9, 7.5, 7.6 | 0; 0 | 0.20; 0.09 s |
+| `heap` | 2.0, 4.4, 4.4 | 2.1, 4.1, 4.2 | 4; 0 | 4.6; 0.77 s |
+| `private_postgres` | 1.8, 2.4, 2.7 | 2.4, 1.8, 2.9 | 0; 0 | 1.1; 0.49 s |
+
+Two of 49 cells failed before, and none of 52 after, so the queue stays. Goodput is lower by over a tenth in three cells, all within the spread of the runs. The overload at 10x came first, on JVMs that
+were still compiling; there, `source` and `heap` stay well below 90% of their best goodput in both versions.
 
 ## Large queries on shared cores
 
@@ -38,6 +58,7 @@ The load of bugs/bug-K18.md: 168 joins, sorts and windows in 14 s, with three no
 |---|---|---|
 | Before | 1 of 31, 2 of 38, 2 of 39 | 0.26 s |
 | The queue, before the earlier latest start | 0 of 82, 4 of 83, 7 of 72, 0 of 81 | 0.09 to 0.18 s |
+| With it, while other work ran on the same cores | 1 of 70, 0 of 79, 4 of 61, 8 of 72 | 0.07 to 0.24 s |
 
 Twice as many are answered, but the goal of 1% is missed. Each node believes that it has all four cores.
 

@@ -244,7 +244,8 @@ public final class AdmissionController {
             resource ->
                 model != null
                     && resource instanceof Resource.SiteResource(Site.Node node)
-                    && model.getLoad(node).computeSlowdown(1) >= MIN_CONTENDED_SLOWDOWN),
+                    && model.getLoad(node).computeSlowdown(1) >= MIN_CONTENDED_SLOWDOWN,
+            demand -> model != null && demand.isIdleAtNodes(model)),
         stalls,
         groupQuotas.getLocalCounts());
   }

@@ -53,6 +53,10 @@ record Demand(
     this(stageId, resource, amount, link, null, false);
   }
 
+  boolean isDelivery() {
+    return stageId == RESULT_ID || stageId == COPY_ID;
+  }
+
   /** Returns the time for which this demand alone would occupy its resource. */
   double computeIdleSeconds() {
     return link == null ? amount : amount / link.bytesPerSecond();

@@ -28,6 +28,11 @@ record QueryDemand(List<Demand> demands, Map<Resource, Charge> charges, double l
 
   private static final double MIN_CHARGE_SECONDS = 0.001;
 
+  /** On the idle resource. */
+  private static final double MAX_CHEAP_SECONDS = 0.025;
+
+  private static final double MIN_SLOW_SERVER_SECONDS = 1.5;
+
   /**
    * {@code unitsPerSecond} is the rate at which the model expects the resource to work off {@code
    * amount}.
@@ -40,7 +45,9 @@ record QueryDemand(List<Demand> demands, Map<Resource, Charge> charges, double l
 
   static QueryDemand create(List<Demand> demands, ClusterCostModel model, double maxQueueSeconds) {
     Map<Resource, Demand> sums = new HashMap<>();
+    double serverSeconds = 0;
     for (Demand demand : demands) {
+      serverSeconds = Math.max(serverSeconds, predictServerSeconds(demand, model));
       sums.merge(
           demand.resource(),
           demand,
@@ -54,7 +61,6 @@ record QueryDemand(List<Demand> demands, Map<Resource, Charge> charges, double l
                   false));
     }
     Map<Resource, Charge> charges = new HashMap<>();
-    double serverSeconds = 0;
     double linkSeconds = 0;
     double nodeSeconds = 0;
     for (Demand sum : sums.values()) {
@@ -66,9 +72,7 @@ record QueryDemand(List<Demand> demands, Map<Resource, Charge> charges, double l
       if (sum.resource() instanceof Resource.SiteResource(Site site)) {
         LoadState load = model.getLoad(site);
         unitsPerSecond = load.coreCount() / load.computeSlowdown(load.coreCount());
-        if (site instanceof Site.Server) {
-          serverSeconds = Math.max(serverSeconds, load.predictSeconds(seconds));
-        } else {
+        if (site instanceof Site.Node) {
           nodeSeconds = Math.max(nodeSeconds, seconds * load.computeSlowdown(1));
         }
       } else {
@@ -83,6 +87,34 @@ record QueryDemand(List<Demand> demands, Map<Resource, Charge> charges, double l
       charges.put(sum.resource(), new Charge(Math.min(sum.amount(), maxAmount), unitsPerSecond));
     }
     return new QueryDemand(demands, charges, serverSeconds + linkSeconds + nodeSeconds);
+  }
+
+  /** Returns whether the query is too small to delay others, so that it never waits to start. */
+  boolean isCheap() {
+    return charges.entrySet().stream()
+        .allMatch(entry ->
+            entry.getKey().isServer()
+                || (entry.getKey() instanceof Resource.LinkResource
+                        ? entry.getValue().computeSeconds()
+                        : entry.getValue().amount())
+                    <= MAX_CHEAP_SECONDS);
+  }
+
+  /** Returns whether the query waits for a slow source, or else only for its client. */
+  boolean isIdleAtNodes(ClusterCostModel model) {
+    return demands.stream().allMatch(Demand::isDelivery)
+        || demands.stream()
+            .anyMatch(demand -> predictServerSeconds(demand, model) > MIN_SLOW_SERVER_SECONDS);
+  }
+
+  /** Returns the time of a stage at a server with its current load, or 0 for any other demand. */
+  private static double predictServerSeconds(Demand demand, ClusterCostModel model) {
+    return demand.work() != null
+            && demand.amount() >= MIN_CHARGE_SECONDS
+            && demand.resource() instanceof Resource.SiteResource(Site.Server server)
+            && model.getState().servers().containsKey(server.server())
+        ? model.getLoad(server).predictSeconds(demand.work())
+        : 0;
   }
 
   /** Phases may overlap and stages run in parallel, which only the plan's prediction shows. */

@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
+import io.crosswind.planner.plan.Site;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,8 @@ final class QueryQueue {
    * exceed twice a prediction.
    */
   private static final double TOLERANCE_FRACTION = 0.5;
+
+  private static final double MAX_TOLERANCE_SECONDS = 5;
 
   /** An idle cursor keeps the charge for its rows for this long, under any {@code max_queue_ms}. */
   private static final double MAX_OVERRUN_SECONDS = 5;
@@ -59,7 +62,8 @@ final class QueryQueue {
   /** {@code countsPlanning} selects the resources at which queries that are being planned count. */
   synchronized Map<Resource, Delay> predictDelays(
       String user, QueryDemand demand, Predicate<Resource> countsPlanning) {
-    List<Ticket> ahead = waitingTickets.subList(0, findIndex(user, demand));
+    boolean isCheap = demand.isCheap();
+    List<Ticket> ahead = isCheap ? List.of() : waitingTickets.subList(0, findIndex(user, demand));
     Map<Resource, Delay> delays = new HashMap<>();
     demand
         .charges()
@@ -83,7 +87,9 @@ final class QueryQueue {
           }
           // Without capacity, part of the started work ends before this query starts.
           double endingAmount =
-              queue.hasCapacity(charge.amount(), demand.latencySeconds()) ? 0 : charge.amount() / 2;
+              isCheap || queue.hasCapacity(charge.amount(), demand.latencySeconds())
+                  ? 0
+                  : charge.amount() / 2;
           double queueSeconds = queue.predictQueueSeconds(aheadAmount + endingAmount);
           double totalSeconds =
               queue.predictQueueSeconds(aheadAmount) + queue.predictSharingSeconds(charge.amount());
@@ -176,7 +182,9 @@ final class QueryQueue {
    * @param isContended whether a resource's owner measures more demand than the model explains
    */
   List<QueueReport.Entry> pollQueues(
-      List<QueueReport.Entry> remoteEntries, Predicate<Resource> isContended) {
+      List<QueueReport.Entry> remoteEntries,
+      Predicate<Resource> isContended,
+      Predicate<QueryDemand> isIdleAtNodes) {
     List<QueueReport.Entry> entries = new ArrayList<>();
     changeQueue(() -> {
       ListMultimap<Resource, QueueReport.Entry> entriesByResource =
@@ -185,14 +193,17 @@ final class QueryQueue {
       long nowNanos = nanoClock.getAsLong();
       for (Ticket ticket : List.copyOf(startedTickets)) {
         // Without contention, a query that overruns is blocked elsewhere, as by a lock.
-        boolean isStarved = ticket.demand.charges().keySet().stream().anyMatch(isContended);
+        ticket.isIdleAtNodes = isIdleAtNodes.test(ticket.demand);
+        boolean isStarved =
+            !ticket.isIdleAtNodes
+                && ticket.demand.charges().keySet().stream().anyMatch(isContended);
         ticket.overrunFactor =
             isStarved
                 ? WorkQueue.computeOverrunFactor(
                     (nowNanos - ticket.startNanos) / 1e9, ticket.demand.latencySeconds())
                 : 1;
         if (nowNanos - ticket.deadlineNanos
-            > (isStarved ? toNanos(maxQueueSeconds.getAsDouble()) : 0)) {
+            > (isStarved ? toNanos(2 * getToleranceSeconds()) : 0)) {
           endTicket(ticket, /* isProgress= */ false);
         }
       }
@@ -330,7 +341,8 @@ final class QueryQueue {
   }
 
   private WorkQueue getQueue(Resource resource) {
-    return queues.computeIfAbsent(resource, _ -> new WorkQueue());
+    return queues.computeIfAbsent(
+        resource, _ -> new WorkQueue(resource instanceof Resource.SiteResource(Site.Node _)));
   }
 
   private static double getAmount(Ticket ticket, Resource resource) {
@@ -340,7 +352,12 @@ final class QueryQueue {
 
   /** Returns after how long a wait or a run of {@code predictedSeconds} is overdue. */
   private long computeTimeoutNanos(double predictedSeconds) {
-    return toNanos(2 * predictedSeconds + TOLERANCE_FRACTION * maxQueueSeconds.getAsDouble());
+    return toNanos(2 * predictedSeconds + getToleranceSeconds());
+  }
+
+  /** A long {@code max_queue_ms} must not let blocked queries stall an idle resource. */
+  private double getToleranceSeconds() {
+    return Math.min(MAX_TOLERANCE_SECONDS, TOLERANCE_FRACTION * maxQueueSeconds.getAsDouble());
   }
 
   /** Estimates can be infinite, and a deadline must not overflow. */

@@ -69,7 +69,7 @@ public final class Reservation implements AutoCloseable {
     Ticket added = null;
     if (!demand.charges().isEmpty()) {
       added =
-          mayWait
+          mayWait && !demand.isCheap()
               ? services.queue().addWaitingQuery(user, demand, waits.startSeconds())
               : services.queue().addStartedQuery(user, demand, /* isReader= */ firstPlan == null);
     }

@@ -30,6 +30,9 @@ final class Ticket {
   /** A reader's work follows another query's, so it must not keep that one from starting. */
   boolean isReader;
 
+  /** See {@link QueryDemand#isIdleAtNodes}. Its charges at nodes do not count meanwhile. */
+  boolean isIdleAtNodes;
+
   enum State {
     PLANNING,
     WAITING,

@@ -37,6 +37,7 @@ final class WorkQueue {
   /** Less work delays no query of another coordinator. */
   private static final double MIN_REPORTED_SECONDS = 0.25;
 
+  private final boolean isNode;
   private final Map<Ticket, Double> planningAmounts = new HashMap<>();
   private final Map<Ticket, Double> startedAmounts = new HashMap<>();
   private List<QueueReport.Entry> remoteEntries = List.of();
@@ -56,6 +57,10 @@ final class WorkQueue {
 
   /** The started work when the resource was last saturated. */
   private double inFlightAmount;
+
+  WorkQueue(boolean isNode) {
+    this.isNode = isNode;
+  }
 
   void setModelRate(double unitsPerSecond) {
     modelRate = unitsPerSecond;
@@ -202,7 +207,7 @@ final class WorkQueue {
     double sum = 0;
     for (Map.Entry<Ticket, Double> entry : startedAmounts.entrySet()) {
       sum +=
-          entry.getKey().isReader
+          entry.getKey().isReader || !isActive(entry.getKey())
               ? 0
               : entry.getKey().overrunFactor
                   * Math.min(
@@ -217,7 +222,14 @@ final class WorkQueue {
   }
 
   private double sumStartedAmount(double maxAmount) {
-    return startedAmounts.values().stream().mapToDouble(each -> Math.min(each, maxAmount)).sum();
+    return startedAmounts.entrySet().stream()
+        .filter(entry -> isActive(entry.getKey()))
+        .mapToDouble(entry -> Math.min(entry.getValue(), maxAmount))
+        .sum();
+  }
+
+  private boolean isActive(Ticket ticket) {
+    return !isNode || !ticket.isIdleAtNodes || ticket.isReader;
   }
 
   private static void setAmount(Map<Ticket, Double> amounts, Ticket ticket, double amount) {

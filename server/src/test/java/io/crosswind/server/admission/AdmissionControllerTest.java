@@ -194,6 +194,40 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void cheapQueryStartsAtOnceBehindAFullQueue() {
+    Site.Node node = new Site.Node("us", 0);
+    for (int index = 0; index < 60; index++) {
+      assertThat(findRefusal("user" + index, createPlan(node, 0.03, 100))).isNull();
+    }
+    assertThat(reservations.getLast().getStart()).isNotDone();
+
+    assertThat(findRefusal("bob", createPlan(node, 0.02, 100))).isNull();
+
+    assertThat(reservations.getLast().getStart()).isDone();
+  }
+
+  @Test
+  void queriesThatWaitForASlowSourceNeitherQueueNorAreRefusedAtANode() {
+    telemetry.cluster.addServer(CRM, "us", LoadState.of(64, 64, 1), LinkState.of(0.002, 1e9));
+    for (int index = 0; index < 40; index++) {
+      assertThat(findRefusal("user" + index, createPlan(CRM, 3, 3e7))).isNull();
+      assertThat(reservations.getLast().getStart()).isDone();
+      var _ = admission.pollQueues();
+    }
+  }
+
+  @Test
+  void idleCursorsHoldNoCapacityOfANode() {
+    Plan plan = createPlan(CRM, 0.001, 3e7);
+    for (int index = 0; index < 40; index++) {
+      assertThat(findRefusal("ann", plan)).isNull();
+      assertThat(reservations.getLast().getStart()).isDone();
+      reservations.getLast().releaseStage(plan.stages().getFirst().id());
+      var _ = admission.pollQueues();
+    }
+  }
+
+  @Test
   void refusesAtSaturatedLink() {
     assertThat(admitUntilRefusal("ann", createPlan(ORDERS, 0.001, 1e6)).message())
         .contains("link from \"eu\" to \"us\"");

@@ -133,7 +133,9 @@ class QueryQueueTest {
 
   @Test
   void coordinatorsShareTheCapacity() {
-    var _ = queue.pollQueues(List.of(new QueueReport.Entry(NODE, 1, 0.5f, 1, 100)), _ -> false);
+    var _ =
+        queue.pollQueues(
+            List.of(new QueueReport.Entry(NODE, 1, 0.5f, 1, 100)), _ -> false, _ -> false);
 
     assertThat(countStarted(addQueries(5, 0.5))).isEqualTo(1);
     assertThat(predictQueueSeconds(0.5)).isEqualTo(2 * 4.5 * 0.5);
@@ -176,7 +178,7 @@ class QueryQueueTest {
 
   private void advanceClock(double seconds) {
     nowNanos.addAndGet((long) (seconds * 1e9));
-    var _ = queue.pollQueues(List.of(), _ -> isContended);
+    var _ = queue.pollQueues(List.of(), _ -> isContended, _ -> false);
   }
 
   private List<Ticket> addQueries(int count, double seconds) {
