@@ -87,7 +87,7 @@ Five sources of 1 GB on disks of 60 MB/s (`up --workload archive --scale 1 --dis
 scans and joins of whole tables. The first three month queries were 29 to 62% too low, and one later one was five times too high.
 
 ## The second run on 60 sources
-Month queries took 5.4 s at the median and at most 18 s, and their estimates missed by 40%. The reports showed four causes. The changes have plan tests, and no measurement of their own.
+Month queries took 5.4 s at the median and at most 18 s, and their estimates missed by 40%. The reports showed four causes. None of the changes has been measured on that fleet. On five sources with slow disks, the first left 28 of a day's 2,934 keys outside the range, instead of 2,932.
 
 | Evidence | Cause | Change |
 |---|---|---|
