@@ -30,7 +30,7 @@ The wait is the work ahead over that rate. Later arrivals barely change it, so i
 | A query starts at the latest `max_queue_ms` after its predicted time | That alone made it late. | Twice the prediction plus half of `max_queue_ms` |
 | Charging each reader of a shared result replaces the limit on a group's members | `SharedResultHeapTest` lost its node. | Both apply. |
 | Every started query holds capacity until a fraction of `max_queue_ms` has passed | Idle cursors filled an idle node, and with a huge `max_queue_ms` the next query waited forever. | A query that waits only for its client holds no node, and the timeout is at most 5 s. |
-| Every charged query queues, and every started one loads its nodes | On 60 sources of 20 GB, a burst of 200 was bound by their disks, and yet lookups waited 2 to 3 s for a node, which refused four queries. | Cheap queries never wait. One with a slow stage at a source does not count at nodes, and a scan's latency is that of all its chunks. |
+| Every charged query queues, and every started one loads its nodes | On 60 sources of 20 GB, a burst of 200 was bound by their disks, and yet lookups waited 2 to 3 s for a node, which refused four queries. | Cheap queries never wait. One with a slow or disk-bound stage at a source does not count at nodes, and a scan's latency is that of all its chunks. |
 
 ## The matrix
 

@@ -53,6 +53,11 @@ record Demand(
     this(stageId, resource, amount, link, null, false);
   }
 
+  /** Returns whether this is a statement that mostly waits for its server's disk. */
+  boolean isDiskBound() {
+    return resource.isServer() && work != null && amount > 2 * work.cpuSeconds();
+  }
+
   boolean isDelivery() {
     return stageId == RESULT_ID || stageId == COPY_ID;
   }

@@ -100,11 +100,13 @@ record QueryDemand(List<Demand> demands, Map<Resource, Charge> charges, double l
                     <= MAX_CHEAP_SECONDS);
   }
 
-  /** Returns whether the query waits for a slow source, or else only for its client. */
+  /** Returns whether the query waits for a slow source or its disk, or else only for its client. */
   boolean isIdleAtNodes(ClusterCostModel model) {
     return demands.stream().allMatch(Demand::isDelivery)
         || demands.stream()
-            .anyMatch(demand -> predictServerSeconds(demand, model) > MIN_SLOW_SERVER_SECONDS);
+            .anyMatch(demand ->
+                demand.isDiskBound()
+                    || predictServerSeconds(demand, model) > MIN_SLOW_SERVER_SECONDS);
   }
 
   /** Returns the time of a stage at a server with its current load, or 0 for any other demand. */

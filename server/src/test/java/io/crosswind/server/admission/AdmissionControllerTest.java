@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.DiskState;
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.cost.LoadForecast;
@@ -214,6 +215,26 @@ class AdmissionControllerTest {
       assertThat(reservations.getLast().getStart()).isDone();
       var _ = admission.pollQueues();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, false"})
+  void shortStatementHoldsNoCapacityOfANodeWhileItReadsItsDisk(float cachedShare, boolean isIdle) {
+    var disk =
+        new DiskState(
+            3e-5, 1e-4, Map.of(), new DiskState.TableCache(cachedShare), DiskState.Scans.NONE);
+    telemetry.cluster.addServer(
+        CRM,
+        "us",
+        IDLE.withStorageAndForecast(new StorageState(0, 1, 0, disk), LoadForecast.CONSTANT),
+        LinkState.of(0.002, 1e9));
+    var reads =
+        new PageReads(new TableName("public", "t"), 1 << 22, PageReads.Access.INDEX, 0, 1000);
+    Plan plan = createPlan(CRM, new WorkEstimate.Work(10, 1e6, 0.01, List.of(reads)));
+    ClusterCostModel model = telemetry.getCostModel();
+
+    assertThat(QueryDemand.create(Demand.listDemands(plan, model), model, 10).isIdleAtNodes(model))
+        .isEqualTo(isIdle);
   }
 
   @Test
