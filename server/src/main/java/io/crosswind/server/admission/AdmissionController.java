@@ -43,8 +43,6 @@ public final class AdmissionController {
 
   static final Duration MAX_REPORT_AGE = Duration.ofSeconds(3);
 
-  private static final double MIN_CONTENDED_SLOWDOWN = 1.5;
-
   /** A shorter stall is within the noise of a busy site. */
   private static final double MIN_STALL_SECONDS = 1;
 
@@ -241,10 +239,7 @@ public final class AdmissionController {
             reportsByNode.asMap().values().stream()
                 .flatMap(report -> report.entries().stream())
                 .toList(),
-            resource ->
-                model != null
-                    && resource instanceof Resource.SiteResource(Site.Node node)
-                    && model.getLoad(node).computeSlowdown(1) >= MIN_CONTENDED_SLOWDOWN,
+            demand -> model != null && demand.hasContendedNode(model),
             demand -> model != null && demand.isIdleAtNodes(model)),
         stalls,
         groupQuotas.getLocalCounts());

@@ -54,8 +54,16 @@ record Demand(
   }
 
   /** Returns whether this is a statement that mostly waits for its server's disk. */
-  boolean isDiskBound() {
-    return resource.isServer() && work != null && amount > 2 * work.cpuSeconds();
+  boolean isDiskBound(ClusterCostModel model) {
+    if (work == null || !(resource instanceof Resource.SiteResource(Site.Server server))) {
+      return false;
+    }
+    ClusterState.ServerState state = model.getState().servers().get(server.server());
+    return state != null
+        && work.pageReads().stream()
+                .mapToDouble(state.load().storage().disk()::predictReadSeconds)
+                .sum()
+            > work.cpuSeconds();
   }
 
   boolean isDelivery() {

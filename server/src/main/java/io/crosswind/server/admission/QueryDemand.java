@@ -32,6 +32,7 @@ record QueryDemand(List<Demand> demands, Map<Resource, Charge> charges, double l
   private static final double MAX_CHEAP_SECONDS = 0.025;
 
   private static final double MIN_SLOW_SERVER_SECONDS = 1.5;
+  private static final double MIN_CONTENDED_SLOWDOWN = 1.5;
 
   /**
    * {@code unitsPerSecond} is the rate at which the model expects the resource to work off {@code
@@ -100,13 +101,24 @@ record QueryDemand(List<Demand> demands, Map<Resource, Charge> charges, double l
                     <= MAX_CHEAP_SECONDS);
   }
 
-  /** Returns whether the query waits for a slow source or its disk, or else only for its client. */
+  /**
+   * Returns whether the query waits for its client, a source's disk or a slow source. A contended
+   * node makes sources look slow, because it reads their rows late.
+   */
   boolean isIdleAtNodes(ClusterCostModel model) {
     return demands.stream().allMatch(Demand::isDelivery)
-        || demands.stream()
-            .anyMatch(demand ->
-                demand.isDiskBound()
-                    || predictServerSeconds(demand, model) > MIN_SLOW_SERVER_SECONDS);
+        || demands.stream().anyMatch(demand -> demand.isDiskBound(model))
+        || (!hasContendedNode(model)
+            && demands.stream()
+                .anyMatch(demand -> predictServerSeconds(demand, model) > MIN_SLOW_SERVER_SECONDS));
+  }
+
+  /** Returns whether one of the query's nodes measures more load than its stages explain. */
+  boolean hasContendedNode(ClusterCostModel model) {
+    return charges.keySet().stream()
+        .anyMatch(resource ->
+            resource instanceof Resource.SiteResource(Site.Node node)
+                && model.getLoad(node).computeSlowdown(1) >= MIN_CONTENDED_SLOWDOWN);
   }
 
   /** Returns the time of a stage at a server with its current load, or 0 for any other demand. */

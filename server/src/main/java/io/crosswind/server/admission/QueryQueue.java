@@ -179,11 +179,11 @@ final class QueryQueue {
    * Applies the other coordinators' entries and the deadlines, and returns this one's entries. Call
    * this periodically.
    *
-   * @param isContended whether a resource's owner measures more demand than the model explains
+   * @param isContended see {@link QueryDemand#hasContendedNode}
    */
   List<QueueReport.Entry> pollQueues(
       List<QueueReport.Entry> remoteEntries,
-      Predicate<Resource> isContended,
+      Predicate<QueryDemand> isContended,
       Predicate<QueryDemand> isIdleAtNodes) {
     List<QueueReport.Entry> entries = new ArrayList<>();
     changeQueue(() -> {
@@ -194,9 +194,7 @@ final class QueryQueue {
       for (Ticket ticket : List.copyOf(startedTickets)) {
         // Without contention, a query that overruns is blocked elsewhere, as by a lock.
         ticket.isIdleAtNodes = isIdleAtNodes.test(ticket.demand);
-        boolean isStarved =
-            !ticket.isIdleAtNodes
-                && ticket.demand.charges().keySet().stream().anyMatch(isContended);
+        boolean isStarved = !ticket.isIdleAtNodes && isContended.test(ticket.demand);
         ticket.overrunFactor =
             isStarved
                 ? WorkQueue.computeOverrunFactor(
