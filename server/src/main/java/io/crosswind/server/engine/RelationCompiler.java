@@ -85,7 +85,7 @@ final class RelationCompiler {
     this.postgresVersion = postgresVersion;
     this.collations = collations;
     this.inputs = inputs;
-    retainedInputs = findRetainedInputs(root);
+    retainedInputs = findRetainedInputs(root, collations);
     var maxId = new AtomicInteger();
     Relations.visit(
         root,
@@ -149,14 +149,8 @@ final class RelationCompiler {
    * Returns the inputs that are read twice, and all if a state that cannot be partitioned may make
    * the stage start again in the private PostgreSQL.
    */
-  private static Set<Integer> findRetainedInputs(Relation root) {
-    boolean mayRestart =
-        Relations.contains(
-            root,
-            operator ->
-                operator instanceof Relation.Window
-                    || (operator instanceof Relation.Aggregate aggregate
-                        && AggregateCompiler.hasUnboundedStates(aggregate)));
+  private static Set<Integer> findRetainedInputs(Relation root, Collations collations) {
+    boolean mayRestart = Relations.contains(root, each -> hasUnspillableState(each, collations));
     Set<Integer> seen = new HashSet<>();
     Set<Integer> retained = new HashSet<>();
     Relations.visit(
@@ -168,6 +162,24 @@ final class RelationCompiler {
           }
         });
     return retained;
+  }
+
+  /** DISTINCT ON, INTERSECT ALL and EXCEPT ALL become windows, and a sort may rank its text. */
+  private static boolean hasUnspillableState(Relation operator, Collations collations) {
+    return switch (operator) {
+      case Relation.Window _, Relation.DistinctOn _ -> true;
+      case Relation.SetOperation operation ->
+          operation.operator() == Relation.SetOperator.INTERSECT_ALL
+              || operation.operator() == Relation.SetOperator.EXCEPT_ALL;
+      case Relation.Aggregate aggregate -> AggregateCompiler.hasUnboundedStates(aggregate);
+      case Relation.Sort sort -> needsRanks(sort.order(), collations);
+      case Relation.Limit limit -> needsRanks(limit.order(), collations);
+      default -> false;
+    };
+  }
+
+  private static boolean needsRanks(List<SortKey> order, Collations collations) {
+    return order.stream().anyMatch(key -> !collations.isOrderKnown(key.variable().type()));
   }
 
   /** The result has at least the {@code required} columns. */

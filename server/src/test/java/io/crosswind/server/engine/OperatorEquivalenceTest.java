@@ -156,6 +156,9 @@ class OperatorEquivalenceTest {
             .as("seed %d", spillSeed)
             .isEqualTo(SqlState.OUT_OF_MEMORY);
         assertThat(outputBatches).as("seed %d", spillSeed).isEmpty();
+        assertThat(inputs.stream().flatMap(List::stream))
+            .as("seed %d cannot start again: %s", spillSeed, failure.getMessage())
+            .noneMatch(Spool::hasReleasedRows);
         failedCount++;
       }
     }

@@ -107,7 +107,13 @@ public record TopN(
       batches.clear();
       batches.add(rows.gather(first, rowCount));
       memory.releaseAll();
-      memory.grow(2 * batches.getFirst().getExpandedByteCount(), "ORDER BY with LIMIT");
+      long byteCount = 2 * batches.getFirst().getExpandedByteCount();
+      if (context.getFlow().scope().isReleasing()) {
+        // The stage's inputs are released, so it cannot start again in the private PostgreSQL.
+        memory.growRequired(byteCount);
+      } else {
+        memory.grow(byteCount, "ORDER BY with LIMIT");
+      }
     }
   }
 }
