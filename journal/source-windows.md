@@ -87,6 +87,16 @@ dense keys, and unrelated ones. No answer was wrong. On seed 61 the host was con
 and that scans then had one or two parts. Page parts therefore ignore the measured window again, and no other part counts on more than 128 kB. That correction is not in the table, and its own effect is within the noise of the only check: four whole-table queries under CUBIC on congested links, on a very busy machine, took together 38.1 and 41.0 s
 at `28473069`, 34.3 and 24.5 s without the correction, and 29.7 and 26.7 s with it. That check did not reproduce the loss either, so its cause is unconfirmed.
 
+A second check ran three of those queries alternately on a single node under CUBIC, one at a time, with five sources at scale 0.5 on four cores of a busy machine. It did not reproduce the loss either. The figures are their summed seconds in three runs, with equal answers:
+
+| Conditions | `28473069` | With the correction |
+|---|---|---|
+| Undisturbed (0.3.0: 8.7, 8.7, 13.1) | 8.9, 7.5, 8.3 | 7.2, 8.0, 5.8 |
+| Congested | 26.4, 20.8, 27.2 | 25.0, 28.2, 22.5 |
+| One source slowed fourfold | 19.0, 12.5, 11.2 | 7.5, 7.1, 6.3 |
+
+The main job itself, with its concurrent queries, has not been repeated.
+
 The goals are 400 ms and 4.5 with BBR, and 420 ms and 7 with CUBIC. They are missed. The slowest queries are now mostly whole tables, which a loaded one-core source must pack.
 
 ## What bounds the median
