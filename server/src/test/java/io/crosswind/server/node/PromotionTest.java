@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.crosswind.server.catalog.TestNode;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.ConfigLoader;
 import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.postgres.TestPostgres;
 import io.crosswind.server.postgres.TestStandby;
@@ -51,11 +52,30 @@ class PromotionTest {
               .atMost(Duration.ofMinutes(1))
               .failFast(() -> queryMaxId(config).equals("1"))
               .until(() -> queryMaxId(config).contains("a promotion has replaced"));
+          assertThat(queryMaxId(config)).contains("change the order of the hosts");
           standby.executeSql("ALTER ROLE reader LOGIN");
           waitForResult(config, "2");
         }
+
+        standby.executeSql("ALTER ROLE reader NOLOGIN");
+        ClusterConfig reordered = swapSourcePorts(primary.getPort(), standby.getPort());
+        try (var _ = startNode(reordered, "n0");
+            var _ = startNode(reordered, "n1")) {
+          waitForResult(reordered, "1");
+        }
       }
     }
+  }
+
+  private ClusterConfig swapSourcePorts(int firstPort, int secondPort) throws IOException {
+    Path file = directory.resolve("crosswind.yaml");
+    return ConfigLoader.loadConfig(
+        Files.writeString(
+            file,
+            Files.readString(file)
+                .replace(
+                    ":%d,127.0.0.1:%d/".formatted(firstPort, secondPort),
+                    ":%d,127.0.0.1:%d/".formatted(secondPort, firstPort))));
   }
 
   private Node startNode(ClusterConfig config, String nodeId) throws IOException {

@@ -42,6 +42,10 @@ final class HostSelector {
 
   private static final String APPLICATION_NAME = "crosswind host check";
 
+  /** The order of the hosts is part of {@link Answer#formatKey}. */
+  private static final String REPLACED_SUFFIX =
+      " that a promotion has replaced (if it is current again, as after a restore, change the order of the hosts in the url)";
+
   private final PromotionHistory history;
 
   /**
@@ -242,9 +246,8 @@ final class HostSelector {
   private QueryException createFailure(List<Answer> answers, String target, SourceUrl url) {
     String message =
         answers.stream()
-            .map(answer ->
-                answer.describeState()
-                    + (isReplaced(answer, url) ? " that a promotion has replaced" : ""))
+            .map(
+                answer -> answer.describeState() + (isReplaced(answer, url) ? REPLACED_SUFFIX : ""))
             .collect(
                 Collectors.joining(
                     "; ", "no host matches target_session_attrs=%s: ".formatted(target), ""));
