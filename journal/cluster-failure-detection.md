@@ -20,6 +20,7 @@ links, and it counts only beside a punctual majority, so a starved machine moves
 | A margin of twice the recent peak lateness alone | Up to 3 elections in a simulated hour of 5% loss: the peak decays between double losses. |
 | Three retransmission timeouts on links that TCP reports as lossy | No election in 30 simulated hours. But one retransmission sets that flag for 2 minutes, so most real links would have it. |
 | **The same margin after two recent late heartbeats** | No election in 30 simulated hours. |
+| Late timers alone make a node slow | On separate machines whose hosts took a third of their CPU time, a burst and a 1.2 TB join each made the busiest node slow. It lost the leadership and 12 gateways at its peak. Timers now count only while the process gets under 20% of its cores. |
 | A slow leader hands over its leadership | It was found slow after 2 s, but no follower ever looked current to it in its 0.1 s of running. The other voters now elect without it. |
 
 `FailoverSimulationTest` runs 3,530 seeded schedules of the detector and `ElectionTimer`. Its votes are

@@ -54,6 +54,8 @@ final class QueryQueue {
   /** The queues at which a query waits. */
   private Set<WorkQueue> blockedQueues = Set.of();
 
+  private volatile boolean hasSaturatedNode;
+
   QueryQueue(LongSupplier nanoClock, DoubleSupplier maxQueueSeconds) {
     this.nanoClock = nanoClock;
     this.maxQueueSeconds = maxQueueSeconds;
@@ -166,8 +168,15 @@ final class QueryQueue {
     changeQueue(() -> endTicket(ticket, /* isProgress= */ true));
   }
 
-  /** Returns whether the queries need more than the cores of a node. */
-  synchronized boolean hasSaturatedNode() {
+  /**
+   * Returns whether the queries needed more than the cores of a node at the last poll. It takes no
+   * lock, because each execution asks at each report, while it holds its own.
+   */
+  boolean hasSaturatedNode() {
+    return hasSaturatedNode;
+  }
+
+  private boolean detectSaturatedNode() {
     return queues.entrySet().stream()
         .anyMatch(entry ->
             entry.getKey() instanceof Resource.SiteResource
@@ -216,6 +225,7 @@ final class QueryQueue {
               .ifPresent(entries::add);
         }
       });
+      hasSaturatedNode = detectSaturatedNode();
     });
     return entries;
   }

@@ -21,7 +21,8 @@ import java.util.stream.LongStream;
  *       heartbeats are often late, and twice the recent peak of its own and this node's lateness.
  *   <li>It is <em>suspected</em> if every peer that is not overdue reports it as overdue too, and
  *       those peers and this node are a majority.
- *   <li>A node is <em>slow</em> if its timers are repeatedly late while a majority's are not.
+ *   <li>A node is <em>slow</em> if its timers are repeatedly late while a majority's are not,
+ *       unless its own work keeps its cores busy.
  * </ul>
  *
  * <p>A state machine without I/O. Not thread-safe.
@@ -53,6 +54,10 @@ public final class FailureDetector {
   private static final long STALL_WINDOW_MILLIS = 4_000;
   private static final int MIN_SLOW_STALL_PERCENT = 12;
   private static final int MAX_HEALTHY_STALL_PERCENT = 3;
+
+  /** A process that gets this share of its cores is late because of its own work. */
+  private static final double MIN_BUSY_CORE_SHARE = 0.2;
+
   private static final long SLOW_RETENTION_MILLIS = 10_000;
 
   /**
@@ -69,7 +74,7 @@ public final class FailureDetector {
     static final Verdict HEALTHY = new Verdict(Set.of(), Set.of());
   }
 
-  private record Stall(long endMillis, long durationMillis) {}
+  private record Stall(long endMillis, long durationMillis, double cpuMillisPerCore) {}
 
   /** The largest sample, where each sample halves in {@code halfLifeMillis}. */
   private final class DecayingPeak {
@@ -178,11 +183,11 @@ public final class FailureDetector {
     }
   }
 
-  /** Records how late this node's periodic timer has fired. */
-  public void recordTick(long latenessMillis) {
+  /** Records a timer of this node, and the CPU time of the process since the last one. */
+  public void recordTick(long latenessMillis, double cpuMillisPerCore) {
     long nowMillis = clockMillis.getAsLong();
     localJitter.recordSample(latenessMillis);
-    stalls.add(new Stall(nowMillis, Math.max(0, latenessMillis)));
+    stalls.add(new Stall(nowMillis, Math.max(0, latenessMillis), cpuMillisPerCore));
     stalls.removeIf(stall -> nowMillis - stall.endMillis() > STALL_WINDOW_MILLIS);
   }
 
@@ -244,7 +249,9 @@ public final class FailureDetector {
   /** Leaves out the longest stall, because one pause does not make a node slow. */
   private int computeStallPercent() {
     var statistics = stalls.stream().mapToLong(Stall::durationMillis).summaryStatistics();
-    return stalls.isEmpty()
+    double coreShare =
+        stalls.stream().mapToDouble(Stall::cpuMillisPerCore).sum() / STALL_WINDOW_MILLIS;
+    return stalls.isEmpty() || coreShare >= MIN_BUSY_CORE_SHARE
         ? 0
         : (int) (100 * (statistics.getSum() - statistics.getMax()) / STALL_WINDOW_MILLIS);
   }

@@ -1,6 +1,7 @@
 package io.crosswind.server.exchange;
 
 import com.google.common.util.concurrent.RateLimiter;
+import com.sun.management.OperatingSystemMXBean;
 import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.NodeCertificate;
@@ -9,6 +10,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Comparator;
@@ -35,6 +37,9 @@ import org.slf4j.LoggerFactory;
  * reachable. One event loop thread owns all links.
  */
 final class Transport implements AutoCloseable {
+  private static final OperatingSystemMXBean PROCESS =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final Logger LOGGER = LoggerFactory.getLogger(Transport.class);
   private static final long TICK_MILLIS = 250;
   private static final int IDLE_TICKS_PER_HEARTBEAT = 2;
@@ -58,6 +63,7 @@ final class Transport implements AutoCloseable {
   private volatile FailureDetector.Verdict verdict = FailureDetector.Verdict.HEALTHY;
   private List<String> announcedOverdueNodes = List.of();
   private volatile long tickDueMicros = Long.MAX_VALUE;
+  private long tickCpuNanos = PROCESS.getProcessCpuTime();
   private volatile Resumption resumption = new Resumption(0, Set.of());
   private Set<String> previousTickNodes = Set.of();
   private final long incarnation = new SecureRandom().nextLong(1, Long.MAX_VALUE);
@@ -372,7 +378,11 @@ final class Transport implements AutoCloseable {
   private void measureLateness(long nextDelayMillis) {
     long nowMicros = readClockMicros();
     long latenessMicros = Math.max(0, nowMicros - tickDueMicros);
-    detector.recordTick(TimeUnit.MICROSECONDS.toMillis(latenessMicros));
+    long cpuNanos = PROCESS.getProcessCpuTime();
+    detector.recordTick(
+        TimeUnit.MICROSECONDS.toMillis(latenessMicros),
+        (double) (cpuNanos - tickCpuNanos) / 1e6 / CORE_COUNT);
+    tickCpuNanos = cpuNanos;
     if (latenessMicros > MIN_PAUSE_MICROS) {
       resumption = new Resumption(nowMicros, previousTickNodes);
     }

@@ -97,7 +97,7 @@ public final class ClusterSimulation {
           dueMillis + (long) (meanLatenessMillis * random.nextExponential()),
           this,
           () -> {
-            detector.recordTick(nowMillis - dueMillis);
+            detector.recordTick(nowMillis - dueMillis, /* cpuMillisPerCore= */ 0);
             scheduleTick(nowMillis + TICK_MILLIS);
             sendHeartbeats();
             updateState();
