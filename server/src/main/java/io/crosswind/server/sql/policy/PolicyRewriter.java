@@ -148,7 +148,8 @@ public final class PolicyRewriter {
         || analyzed.relations().stream().map(NamedRelation::view).anyMatch(Objects::nonNull)) {
       throw createError(scan, "a policy may name tables, but no view or parameter");
     }
-    if (Relations.listInputs(analyzed.relation()).size() != 1
+    // Policies that restrict nothing are analyzed as a bare scan, which has no input.
+    if (Relations.listInputs(analyzed.relation()).size() > 1
         || (analyzed.relation() instanceof Project project && project.returnsSets())) {
       throw createError(scan, "a row filter or mask must be one expression with one value");
     }

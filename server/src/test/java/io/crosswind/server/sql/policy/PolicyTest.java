@@ -35,6 +35,8 @@ class PolicyTest {
           group: owners
           row_filter: "customer_id IN (SELECT id FROM customers WHERE 'owner' || id = current_user)"
         - {table: customers, group: odd, masks: {name: "'***' || right(name, 1)"}}
+        - {table: orders, group: auditors}
+        - {table: customers, group: auditors, row_filter: "true"}
       """;
   private static final String VIEWS =
       """
@@ -56,7 +58,7 @@ class PolicyTest {
   static void startCluster() throws IOException {
     cluster =
         TestCluster.startSecuredWithConfig(2, text -> text.replace("views:\n", POLICIES + VIEWS));
-    for (String group : List.of("low", "odd", "owners")) {
+    for (String group : List.of("low", "odd", "owners", "auditors")) {
       cluster.runCommand("", "add-group", group, "--grant", "orders,customers");
     }
     cluster.runCommand("", "add-group", "low", "--grant", "order_ids,idle_customers");
@@ -64,6 +66,7 @@ class PolicyTest {
     cluster.runCommand(PASSWORD, "add-user", "viewer", "--group", "low");
     cluster.runCommand(PASSWORD, "add-user", "both", "--group", "odd", "--group", "low");
     cluster.runCommand(PASSWORD, "add-user", "owner7", "--group", "owners");
+    cluster.runCommand(PASSWORD, "add-user", "auditor", "--group", "auditors", "--group", "odd");
   }
 
   @AfterAll
@@ -103,6 +106,17 @@ class PolicyTest {
     assertThat(runQuery("both", "SELECT count(*) FROM customers WHERE name ~ '^[*]{3}.$'"))
         .isEqualTo(runQuery("root", "SELECT count(name) FROM customers"));
     assertThat(runQuery("low", sql + " TABLESAMPLE BERNOULLI (0)")).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*), sum(amount), count(ordered_at) FROM orders",
+        "SELECT * FROM orders WHERE id = 6",
+        "SELECT * FROM customers ORDER BY id"
+      })
+  void policyWithoutRestrictionsShowsEveryStoredRow(String sql) {
+    assertThat(runQuery("auditor", sql)).doesNotStartWith("error").isEqualTo(runQuery("root", sql));
   }
 
   @Test
