@@ -32,14 +32,17 @@ public final class SourceFunctions {
 
   private SourceFunctions() {}
 
-  /** Returns the extensions whose routines in {@code relation} only a source can evaluate. */
+  /**
+   * Returns the extensions whose routines in {@code relation} only a source can evaluate. A cast
+   * from text does not count: it does what a literal does, and temporary tables are read with it.
+   */
   public static Set<String> listExtensions(Relation relation) {
     Set<String> extensions = new TreeSet<>();
     Relations.containsScalar(
         relation,
         node -> {
           Scalars.listRoutines(node).stream()
-              .filter(Routine::isSourceOnly)
+              .filter(routine -> routine.isSourceOnly() && !isCastFromText(routine))
               .map(Routine::extension)
               .forEach(extensions::add);
           return false;
@@ -49,7 +52,8 @@ public final class SourceFunctions {
 
   public static CatalogQuery moveToScans(
       CatalogQuery query, List<PlanningRequest.Parameter> parameters, ExpressionPrinter printer) {
-    if (query.catalog().userTypes().isEmpty() || listExtensions(query.relation()).isEmpty()) {
+    if (query.catalog().userTypes().isEmpty()
+        || !Relations.containsScalar(query.relation(), SourceFunctions::isSourceOnlyCall)) {
       return query;
     }
     List<Scan> scans = Relations.listScans(query.relation());
@@ -66,11 +70,19 @@ public final class SourceFunctions {
                 : Optional.empty());
   }
 
+  private static boolean isSourceOnlyCall(Scalar node) {
+    return Scalars.listRoutines(node).stream().anyMatch(Routine::isSourceOnly);
+  }
+
+  private static boolean isCastFromText(Routine routine) {
+    return routine.syntax() == Routine.Syntax.CAST
+        && routine.argumentTypes().equals(List.of("text"));
+  }
+
   /** The operands of AND stay apart, so that the others still skip partitions. */
   private static boolean isMovable(Scalar scalar) {
     return !(scalar instanceof Scalar.And)
-        && Scalars.contains(
-            scalar, node -> Scalars.listRoutines(node).stream().anyMatch(Routine::isSourceOnly))
+        && Scalars.contains(scalar, SourceFunctions::isSourceOnlyCall)
         && !Scalars.hasSubquery(scalar)
         && !Scalars.returnsSet(scalar)
         && !Scalars.listVariables(scalar).isEmpty();

@@ -14,8 +14,9 @@ import java.util.function.UnaryOperator;
 
 /**
  * Defines the sources' extension functions, operators and casts in the private PostgreSQL, so that
- * it can resolve their calls. They raise an error if they run there. Those of one extension depend
- * on an empty type, and are created and dropped with it.
+ * it can resolve their calls. They raise an error if they run there, except that a cast from text
+ * keeps the text. Those of one extension depend on an empty type, and are created and dropped with
+ * it.
  */
 final class ExtensionStubs {
   private final Map<String, StringBuilder> scriptsByExtension = new TreeMap<>();
@@ -41,6 +42,13 @@ final class ExtensionStubs {
         function.operators().isEmpty()
             ? function.name()
             : function.name() + " (" + String.join(", ", function.operators()) + ")";
+    // A node loads the values of a stage's input and of a temporary table with this cast.
+    boolean isInputCast =
+        function.castContext() != null && types.equals(List.of("text")) && resultType.contains(".");
+    String body =
+        isInputCast
+            ? "-- extension %s\nBEGIN RETURN $1; END".formatted(function.extension())
+            : formatBody(function.extension(), description);
     // The space before each type lets CatalogObjects find it.
     StringBuilder script =
         scriptsByExtension
@@ -53,7 +61,7 @@ final class ExtensionStubs {
                         resultType,
                         function.isImmutable() ? "IMMUTABLE" : "STABLE",
                         function.isStrict() ? "STRICT" : "",
-                        SqlText.quoteLiteral(formatBody(function.extension(), description))));
+                        SqlText.quoteLiteral(body)));
     for (String symbol : function.operators()) {
       if (signatures.add(List.of(symbol, types))) {
         script.append(

@@ -97,6 +97,21 @@ class SourceFunctionTest {
   }
 
   @Test
+  void loadsGeometriesOnANode() throws SQLException {
+    assumeTrue(hasPostgis, "PostGIS is not installed");
+    assertSameRows(
+        "SELECT (array_agg(location ORDER BY c.name))[2] FROM customers c JOIN sales.stops USING (id)");
+    String sql = "SELECT id, location FROM sales.stops WHERE id = 1";
+    // This user has no grant on the extension.
+    try (Connection connection = cluster.connect(0, "analyst");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE first_stop AS " + sql);
+
+      assertThat(queryRows(connection, "TABLE first_stop")).isEqualTo(queryRows(connection, sql));
+    }
+  }
+
+  @Test
   void usesTheIndexWithAParameter() throws SQLException {
     String sql = "SELECT id FROM sales.firms WHERE name % ?";
     try (Connection connection = cluster.connect(0, "root");
