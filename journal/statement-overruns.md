@@ -71,8 +71,8 @@ No query beyond the limit took ten times as long. At this scale no race started 
 
 ## Asking the source first
 
-A race starts at twice the estimate plus 0.5 s, and then runs the rival, so a statement of over 0.5 s misses the goal of twice its time plus 1 s. `PlanCheck` therefore runs `EXPLAIN` in the
-statement's snapshot before a search of at least 0.25 s and 20 round trips. The two planners may disagree without either being known to be right, but the errors are unequal: a needless bitmap
+A race starts at twice the estimate plus 0.5 s, and then runs the rival, so a statement of over 0.5 s misses the goal of twice its time plus 1 s. `PlanCheck` therefore runs `EXPLAIN`
+before a search of at least 0.25 s and 20 round trips. The two planners may disagree without either being known to be right, but the errors are unequal: a needless bitmap
 scan reads each page once, and a needless sequential scan reads the whole table.
 
 | Option | Verdict |
@@ -80,6 +80,9 @@ scan reads each page once, and a needless sequential scan reads the whole table.
 | Hints on every long search, without asking | Not built. It would replace every ordered and index-only scan by a bitmap scan. |
 | `enable_seqscan = off` on a mismatch | Wrong. With `GROUP BY product_id, order_id`, PostgreSQL then read all of the index on `product_id`: 511 ms, against 140 for the scan. The racing form had the same defect. |
 | **Bitmap scans only** | 117 ms for that statement |
+
+The check first ran in the statement's snapshot and with its listener. Being short, it overtakes a queue, so the statement then waited for its slot with a bound lease, which no replica can take over, and counted as running.
+The check now has its own lease, and marks the statement running only after 0.25 s and four round trips, which a hedge needs.
 
 The opposite mismatch, an index where the plan expects a scan, is left alone: the source usually knows an index that the catalog does not model. So are statements with over 128 kB of keys.
 

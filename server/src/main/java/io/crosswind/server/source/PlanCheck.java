@@ -6,6 +6,8 @@ import io.crosswind.planner.schema.TableTraits;
 import io.micrometer.core.instrument.Metrics;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -16,6 +18,51 @@ import java.util.function.Supplier;
 final class PlanCheck {
   /** A scan of the table must read this many times the pages of the search. */
   private static final double MIN_PAGE_RATIO = 4;
+
+  /**
+   * Reports the statement as running only if its check is late, so that a stalled server is hedged.
+   * Otherwise its wait for a slot after the check would count as execution time.
+   */
+  static final class Listener implements StatementListener, AutoCloseable {
+    private static final double MIN_DELAY_SECONDS = 0.25;
+
+    private final StatementListener delegate;
+    private final long delayNanos;
+    private boolean isClosed;
+
+    Listener(StatementListener delegate, double roundTripSeconds) {
+      this.delegate = delegate;
+      delayNanos = (long) ((MIN_DELAY_SECONDS + 4 * roundTripSeconds) * 1e9);
+    }
+
+    @Override
+    public void markRunning() {
+      CompletableFuture.delayedExecutor(
+              delayNanos, TimeUnit.NANOSECONDS, Thread::startVirtualThread)
+          .execute(this::markRunningUnlessClosed);
+    }
+
+    @Override
+    public void recordSample(boolean isWaitingForPath) {
+      delegate.recordSample(isWaitingForPath);
+    }
+
+    @Override
+    public void recordLockWait() {
+      delegate.recordLockWait();
+    }
+
+    @Override
+    public synchronized void close() {
+      isClosed = true;
+    }
+
+    private synchronized void markRunningUnlessClosed() {
+      if (!isClosed) {
+        delegate.markRunning();
+      }
+    }
+  }
 
   private PlanCheck() {}
 
