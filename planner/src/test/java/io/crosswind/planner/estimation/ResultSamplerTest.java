@@ -9,6 +9,7 @@ import io.crosswind.planner.cost.StatementParts;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultSamplerTest {
   private static final double ROUND_TRIP_SECONDS = 0.1;
@@ -97,6 +98,21 @@ class ResultSamplerTest {
     assertThat(getState().bytesPerSecond()).isLessThan(1.1e6);
     sampler.recordResult(nowSeconds, 12e6, 1.5);
     assertThat(getState().bytesPerSecond()).isGreaterThan(5e6);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a low rate is not forgotten within 14 s",
+      withExceptions = AssertionError.class)
+  void keepsALowRateForFourSecondsAndForgetsItInTenMore() {
+    sampler.recordSaturatedTransfer(nowSeconds, 1e6, 1);
+    sampler.recordSaturatedTransfer(nowSeconds, 1e6, 1);
+    runProbes(4, PACED_BYTES_PER_SECOND);
+    assertThat(getState().bytesPerSecond()).isLessThan(1.1e6);
+    runProbes(10, PACED_BYTES_PER_SECOND);
+    assertThat(getState().bytesPerSecond()).isGreaterThan(8e6);
+    runProbes(20, PACED_BYTES_PER_SECOND);
+    assertThat(runProbes(60, PACED_BYTES_PER_SECOND)).isZero();
   }
 
   @Test

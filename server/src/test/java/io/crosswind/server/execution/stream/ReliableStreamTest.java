@@ -33,6 +33,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Connects a send window to an inbound stream through a link that loses and reorders. */
 class ReliableStreamTest {
@@ -291,6 +292,24 @@ class ReliableStreamTest {
     assertThat(link.sentChunks.subList(10, link.sentChunks.size()))
         .extracting(StreamChunk::sequence)
         .containsExactly(1, 0);
+  }
+
+  /** The link model is stale: the relay accepts each backup and delivers none. */
+  @Test
+  @ExpectedToFail(
+      value = "the first copy's acknowledgement frees the backup's window",
+      withExceptions = AssertionError.class)
+  void limitsTheBackupsThatARelayHasNotDelivered() {
+    link.backup = new BackupRouter.Backup("backup", 2 * TICK_NANOS);
+    for (int sequence = 0; sequence < 50; sequence++) {
+      StreamChunk chunk = createChunk(sequence, CHUNK_BYTES);
+      var _ = window.sendChunk(chunk, false, flow);
+      advanceClock(3);
+      link.transmissions.forEach(Transmission::tryStart);
+      window.acknowledgeChunk(chunk.createAck(false));
+    }
+
+    assertThat(link.sentChunks).filteredOn(StreamChunk::isBackup).hasSizeBetween(4, 16);
   }
 
   @Test
