@@ -59,8 +59,10 @@ The load of bugs/bug-K18.md: 168 joins, sorts and windows in 14 s, with three no
 | Before | 1 of 31, 2 of 38, 2 of 39 | 0.26 s |
 | The queue, before the earlier latest start | 0 of 82, 4 of 83, 7 of 72, 0 of 81 | 0.09 to 0.18 s |
 | With it, while other work ran on the same cores | 1 of 70, 0 of 79, 4 of 61, 8 of 72 | 0.07 to 0.24 s |
+| Queries with slow sources never count at nodes | 11 of 78, 5 of 47 | 0.12 to 0.15 s |
+| They count at a contended node, unless they read a disk (current) | 1 of 60, 0 of 43 | Not recorded |
 
-Twice as many are answered, but the goal of 1% is missed. Each node believes that it has all four cores.
+More are answered, often twice as many, but the goal of 1% is missed. Each node believes that it has all four cores.
 
 ## Bursts and herding
 

@@ -124,7 +124,8 @@ final class WorkQueue {
 
   /** Returns whether a query may start now. Larger queries hold it up only as its equals would. */
   boolean hasCapacity(double amount, double latencySeconds) {
-    return sumUtilization(computeUtilization(amount, latencySeconds)) < computeUtilizationLimit();
+    return sumUtilization(computeUtilization(amount / estimateCapacity(), latencySeconds))
+        < computeUtilizationLimit();
   }
 
   /** Returns the time in which all coordinators start {@code aheadAmount} of this one's work. */
@@ -191,8 +192,11 @@ final class WorkQueue {
   }
 
   /** A low measured rate does not count, because the queries may be blocked at other resources. */
-  private double computeUtilization(double amount, double latencySeconds) {
-    double seconds = amount / Math.max(modelRate, estimateRate());
+  private double estimateCapacity() {
+    return Math.max(modelRate, estimateRate());
+  }
+
+  private static double computeUtilization(double seconds, double latencySeconds) {
     return Math.min(1, seconds / Math.max(MIN_LATENCY_SECONDS, latencySeconds));
   }
 
@@ -204,15 +208,15 @@ final class WorkQueue {
 
   /** A query that overruns holds more capacity, so that later ones cannot keep starving it. */
   private double sumUtilization(double maxUtilization) {
+    double capacity = estimateCapacity();
     double sum = 0;
     for (Map.Entry<Ticket, Double> entry : startedAmounts.entrySet()) {
-      sum +=
-          entry.getKey().isReader || !isActive(entry.getKey())
-              ? 0
-              : entry.getKey().overrunFactor
-                  * Math.min(
-                      maxUtilization,
-                      computeUtilization(entry.getValue(), entry.getKey().demand.latencySeconds()));
+      Ticket ticket = entry.getKey();
+      if (!ticket.isReader && isActive(ticket)) {
+        double utilization =
+            computeUtilization(entry.getValue() / capacity, ticket.demand.latencySeconds());
+        sum += ticket.overrunFactor * Math.min(maxUtilization, utilization);
+      }
     }
     return sum;
   }
