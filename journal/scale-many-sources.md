@@ -60,9 +60,26 @@ so one minute needs four cores at the servers. That was not run.
 - **Proofs.** Without `trust_values`, one client's pruned lookup took 0.7 s, with 0.5 s of CPU time at the nodes and 1.2 s at the sources. That is inherent in
   [confirming each proof](catalog-proof-batches.md). With 16 clients it took 10 s and one failed, probably because each query asks each late source alone. Repeating the batch instead would bound that.
 - **Slots are per database.** A lookup in all of 300 partitions started 100 statements on half a core, and 28 of 30 failed with timeouts of control connections. That was before samples were shared and logins
-  reduced, and was not repeated. One queue for each server would fix it.
+  reduced; see [the repetition](#lookups-in-all-partitions). One queue for each server is still missing.
 - **The heap** is mostly histograms: 0.1 MB for each table of five columns.
 - **Bulk connections** between nodes are still opened at the start. There are 14 for each peer, whatever the number of sources.
+
+## Lookups in all partitions
+
+With 100 databases on each of three servers that shared one core, no session was lost any more. With 250 on each of two, concurrent lookups still lost sessions, and the
+control connections used over three times the CPU time of the workers. Two costs were still quadratic, and each made the statements slower and thus itself larger:
+
+- A queued statement made its database borrow a connection: a login, and a reading of all claims every 4 s. `BorrowingLimiter` lets 16 databases begin at once, and then 2 a second.
+  A fixed number of borrowers was rejected, because a large server under a lasting load needs them all.
+- Each database with a slow statement asked for its own backends to detect lost connections. `BackendSampler` shares that query too.
+
+| Single runs on a busy machine | Before | Limited borrowing | And shared samples |
+|---|---|---|---|
+| 4 lookups at once | 13 and 23 s | 7 and 10 s | not run |
+| Their control CPU time at one server | 6.3 s | 0.8 and 3.3 s | not run |
+| 8 at once, of which admission refuses some | 33 s, 8 sessions lost | over 40 s twice, 30 sessions lost | 12 s twice, none lost |
+
+Times are those of the slowest query. In the last row, the first two runs sent 16 queries and the others 8. Limited borrowing alone was not enough, and shared samples alone were not tried.
 
 ## The CPU time of a query
 

@@ -109,6 +109,7 @@ final class OwnedServer implements AutoCloseable {
 
   private final CancellationToken shutdown = new CancellationToken();
   private final ServerDisk disk;
+  private final BorrowingLimiter borrowingLimiter;
   private final ScanMerger merger = new ScanMerger();
   private final Semaphore reservedConnection = new Semaphore(1);
 
@@ -157,6 +158,7 @@ final class OwnedServer implements AutoCloseable {
     this.owner = owner;
     this.stallDetector = stallDetector;
     disk = new ServerDisk(config.name(), this::readStorage, shutdown);
+    borrowingLimiter = new BorrowingLimiter(config.formatEndpoint());
     this.lagTracker = lagTracker;
     this.maxLagSeconds = maxLagSeconds;
   }
@@ -620,7 +622,10 @@ final class OwnedServer implements AutoCloseable {
         // Among many databases, a login for each lookup would cost more than the lookup.
         boolean countsRunning =
             !budgetSettings.hasManySessions()
-                || (!isWoken && (scheduler.getQueuedCount() > 0 || disk.getSchedule().hasScans()));
+                || (!isWoken
+                    && (disk.getSchedule().hasScans()
+                        || (scheduler.getQueuedCount() > 0
+                            && borrowingLimiter.tryBorrow(System.nanoTime() / 1e9))));
         opened.recordDemand(
             countsRunning ? scheduler.getRunningCount() + scheduler.getQueuedCount() : 0);
       }

@@ -1,8 +1,6 @@
 package io.crosswind.server.source.postgresql;
 
 import com.google.common.collect.Maps;
-import io.crosswind.server.postgres.ArrayLiterals;
-import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.SocketWait;
@@ -11,8 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +32,7 @@ final class LostWorkerDetector {
       FROM pg_stat_get_activity(NULL) WHERE pid = ANY ($1::int[])\
       """;
 
-  private final ControlConnection control;
+  private final BackendSampler sampler;
   private final long timeoutNanos;
   private final Runnable onLoss;
   private final Map<PostgresConnection, Stall> stalls = new ConcurrentHashMap<>();
@@ -54,11 +54,16 @@ final class LostWorkerDetector {
   }
 
   /**
+   * @param sharingKey null if the session sends its own samples
    * @param timeout how long a connection may stall. The server is asked from its first fifth on.
    * @param onLoss runs before a lost connection is closed, and must not block
    */
-  LostWorkerDetector(ControlConnection control, Duration timeout, Runnable onLoss) {
-    this.control = control;
+  LostWorkerDetector(
+      ControlConnection control,
+      BackendSampler.@Nullable SharingKey sharingKey,
+      Duration timeout,
+      Runnable onLoss) {
+    sampler = new BackendSampler(control, sharingKey, SAMPLE_SQL);
     this.timeoutNanos = timeout.toNanos();
     this.onLoss = onLoss;
   }
@@ -85,20 +90,17 @@ final class LostWorkerDetector {
                 stalls,
                 stall -> stall.wait != null && nowNanos - stall.startNanos > timeoutNanos / 5));
     if (!sampled.isEmpty()) {
-      List<String> processIds =
-          sampled.keySet().stream().map(each -> Integer.toString(each.getProcessId())).toList();
+      Set<String> processIds =
+          sampled.keySet().stream()
+              .map(each -> Integer.toString(each.getProcessId()))
+              .collect(Collectors.toSet());
       lastSampleNanos = nowNanos;
-      lastSample =
-          control
-              .submitCommand(
-                  Command.of(SAMPLE_SQL, ArrayLiterals.encodeStrings(processIds)).withCaching())
-              .thenAccept(result -> applySample(sampled, result));
+      lastSample = sampler.readRows(processIds).thenAccept(rows -> applySample(sampled, rows));
     }
   }
 
-  private void applySample(Map<PostgresConnection, Stall> sampled, CommandResult result) {
-    Map<Long, CommandResult.Row> rowsByProcessId =
-        Maps.uniqueIndex(result.getRows(), row -> row.getLong(0));
+  private void applySample(Map<PostgresConnection, Stall> sampled, List<CommandResult.Row> rows) {
+    Map<Long, CommandResult.Row> rowsByProcessId = Maps.uniqueIndex(rows, row -> row.getLong(0));
     sampled.forEach((connection, stall) -> {
       SocketWait wait = connection.findSocketWait().orElse(null);
       if (wait == null || !wait.equals(stall.wait)) {

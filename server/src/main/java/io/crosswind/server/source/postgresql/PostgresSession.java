@@ -123,8 +123,13 @@ final class PostgresSession implements ServerSession {
     monitorControl = new ControlConnection(first, sessionToken);
     latenessPolicy = new LatenessPolicy(connector.server().url().hosts().getFirst());
     first.setTimeoutExtender(this::shouldExtendTimeout);
+    BackendSampler.SharingKey sharingKey =
+        hasManySessions
+            ? new BackendSampler.SharingKey(
+                loginState.instance(), server.formatEndpoint(), server.url().user())
+            : null;
     lostWorkerDetector =
-        new LostWorkerDetector(monitorControl, stallTimeout, this::handleLostWorker);
+        new LostWorkerDetector(monitorControl, sharingKey, stallTimeout, this::handleLostWorker);
     workers = new WorkerPool(this::openWorker, this::awaitBackendExit, sessionToken);
     heldTransactions = new HeldTransactionPool(this, 1);
     roundTripSeconds = sessionToken.await(monitorControl.sendHeartbeat());
@@ -137,14 +142,7 @@ final class PostgresSession implements ServerSession {
             exporters,
             poolOptions,
             sessionToken);
-    statementMonitor =
-        new StatementMonitor(
-            monitorControl,
-            server.name(),
-            hasManySessions
-                ? new StatementMonitor.SharingKey(
-                    loginState.instance(), server.formatEndpoint(), server.url().user())
-                : null);
+    statementMonitor = new StatementMonitor(monitorControl, server.name(), sharingKey);
   }
 
   static PostgresSession open(

@@ -1,16 +1,11 @@
 package io.crosswind.server.source.postgresql;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Maps;
 import io.crosswind.planner.error.SqlState;
-import io.crosswind.server.concurrent.PacedRounds;
 import io.crosswind.server.concurrent.Sleeper;
-import io.crosswind.server.postgres.ArrayLiterals;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.source.SaturatedTransfer;
-import io.crosswind.server.source.ServerInstance;
 import io.crosswind.server.source.SourceErrors;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
@@ -18,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,19 +54,8 @@ final class StatementMonitor {
         SELECT unnest(pg_blocking_pids(pid)) FROM pg_locks WHERE NOT granted AND locktype = 'relation')\
       """;
 
-  private static final double SHARED_SAMPLES_PER_SECOND = 6;
-
-  /** A sample reads all backends and locks of the server, so many databases share each one. */
-  private static final LoadingCache<SharingKey, PacedRounds<SampleRequest, List<CommandResult.Row>>>
-      SHARED_ROUNDS =
-          Caffeine.newBuilder()
-              .weakValues()
-              .executor(Runnable::run)
-              .build(
-                  _ -> new PacedRounds<>(SHARED_SAMPLES_PER_SECOND, StatementMonitor::startRound));
-
   private final ControlConnection control;
-  private final @Nullable PacedRounds<SampleRequest, List<CommandResult.Row>> sharedRounds;
+  private final BackendSampler sampler;
   private final Counter abortCounter;
   private final Set<WorkerLease> leases = ConcurrentHashMap.newKeySet();
 
@@ -89,25 +72,11 @@ final class StatementMonitor {
   private List<WorkerLease> lastBlocked = List.of();
   private long lastSampleNanos;
 
-  private record SampleRequest(ControlConnection control, Set<String> processIds) {
-    CompletableFuture<List<CommandResult.Row>> readRows() {
-      return control
-          .submitCommand(
-              Command.of(
-                      SAMPLE_SQL,
-                      ArrayLiterals.encodeStrings(processIds),
-                      Connector.LOCK_TIMEOUT.toString())
-                  .withCaching())
-          .thenApply(CommandResult::getRows);
-    }
-  }
-
-  /** Sessions with equal keys can see each other's backends. */
-  record SharingKey(ServerInstance instance, String endpoint, String role) {}
-
   /** {@code sharingKey} is null if the session sends its own samples. */
-  StatementMonitor(ControlConnection control, String server, @Nullable SharingKey sharingKey) {
-    sharedRounds = sharingKey == null ? null : SHARED_ROUNDS.get(sharingKey);
+  StatementMonitor(
+      ControlConnection control, String server, BackendSampler.@Nullable SharingKey sharingKey) {
+    sampler =
+        new BackendSampler(control, sharingKey, SAMPLE_SQL, Connector.LOCK_TIMEOUT.toString());
     this.control = control;
     abortCounter = Metrics.counter("crosswind.source.lock.aborts", "server", server);
   }
@@ -170,33 +139,23 @@ final class StatementMonitor {
     // On a slow server, queued samples would delay the statements further.
     if (!leasesByProcessId.isEmpty() && pendingSampleCount.get() < MAX_PENDING_SAMPLE_COUNT) {
       pendingSampleCount.incrementAndGet();
-      var request = new SampleRequest(control, leasesByProcessId.keySet());
       var _ =
-          (sharedRounds == null ? request.readRows() : readSharedRows(sharedRounds, request))
+          readRows(leasesByProcessId.keySet())
               .whenComplete((_, _) -> pendingSampleCount.decrementAndGet())
               .thenAccept(rows -> applySamples(leasesByProcessId, rows));
     }
   }
 
   /** Whether a lock wait has timed out depends on the functions of the statement's own database. */
-  private static CompletableFuture<List<CommandResult.Row>> readSharedRows(
-      PacedRounds<SampleRequest, List<CommandResult.Row>> rounds, SampleRequest request) {
-    return rounds
-        .requestResult(request)
+  private CompletableFuture<List<CommandResult.Row>> readRows(Set<String> processIds) {
+    return sampler
+        .readRows(processIds)
         .thenCompose(rows ->
-            rows.stream()
-                    .anyMatch(
-                        row -> row.getBoolean(5) && request.processIds().contains(row.getString(0)))
-                ? request.readRows()
+            sampler.isShared()
+                    && rows.stream()
+                        .anyMatch(row -> row.getBoolean(5) && processIds.contains(row.getString(0)))
+                ? sampler.readOwnRows(processIds)
                 : CompletableFuture.completedFuture(rows));
-  }
-
-  private static Map<SampleRequest, CompletableFuture<List<CommandResult.Row>>> startRound(
-      Set<SampleRequest> requests) {
-    Set<String> processIds = new HashSet<>();
-    requests.forEach(request -> processIds.addAll(request.processIds()));
-    var rows = new SampleRequest(requests.iterator().next().control(), processIds).readRows();
-    return Maps.toMap(requests, _ -> rows);
   }
 
   /** A backend without a row is idle: its statement or the rest of its result is on the path. */
