@@ -63,6 +63,10 @@ Views are omitted: their tables, engines and volatile functions cannot be verifi
 
 Fencing and the budget use named locks, which need no privilege. Lock names cannot be listed, so the epoch is one lock for each set bit.
 
+A ping must end in a rejected login, because a server blocks an address after `max_connect_errors` incomplete handshakes. The first ping sent a login request without `CLIENT_PLUGIN_AUTH`.
+MariaDB rejected it, but MySQL 9.6 counted it, and with a limit of 5 blocked the address after five pings. Loopback addresses and `skip_name_resolve` hide this.
+The ping now names a plugin and answers the authentication switch, in the background, also if the greeting was late.
+
 ## Results
 
 One run each, on three cores that other work shared.

@@ -12,10 +12,6 @@ import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.ServerSession;
 import io.crosswind.server.source.SourceDriver;
 import io.crosswind.server.source.SourceSchema;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -23,20 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects to MySQL and MariaDB sources. */
 public final class MySqlDriver implements SourceDriver {
-  /**
-   * A login request of protocol 4.1 for the user {@code crosswind-ping}, without a password. The
-   * server blocks a host after {@code max_connect_errors} connections that send none.
-   */
-  private static final byte[] PING_REQUEST =
-      ("\60\0\0\1"
-              + "\0\202\0\0"
-              + "\0\0\0\1"
-              + "\55"
-              + "\0".repeat(23)
-              + "crosswind-ping\0"
-              + "\0")
-          .getBytes(StandardCharsets.ISO_8859_1);
-
   private final Function<String, @Nullable String> environment;
 
   /** {@code environment} returns the value of a {@code password_env} variable. */
@@ -62,17 +44,7 @@ public final class MySqlDriver implements SourceDriver {
   @Override
   public boolean pingServer(ServerConfig server, Duration timeout) {
     SourceUrl.Host host = server.url().hosts().getFirst();
-    try (var socket = new Socket()) {
-      socket.connect(new InetSocketAddress(host.name(), host.port()), (int) timeout.toMillis());
-      socket.setSoTimeout((int) timeout.toMillis());
-      if (socket.getInputStream().read(new byte[1 << 10]) < 0) {
-        return false;
-      }
-      socket.getOutputStream().write(PING_REQUEST);
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
+    return MySqlPing.pingServer(host.name(), host.port(), timeout);
   }
 
   @Override

@@ -1,0 +1,82 @@
+package io.crosswind.server.source.mysql;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+
+/**
+ * Waits for a server's greeting, and then lets the server reject a login. A server blocks a host
+ * after {@code max_connect_errors} incomplete handshakes, but does not count rejected logins.
+ */
+final class MySqlPing {
+  /**
+   * A login request of protocol 4.1 for the user {@code crosswind-ping}, without a password. MySQL
+   * counts one without {@code CLIENT_PLUGIN_AUTH} as an incomplete handshake.
+   */
+  private static final byte[] LOGIN_REQUEST =
+      ("\106\0\0\1"
+              + "\0\202\10\0"
+              + "\0\0\0\1"
+              + "\55"
+              + "\0".repeat(23)
+              + "crosswind-ping\0"
+              + "\0"
+              + "caching_sha2_password\0")
+          .getBytes(ISO_8859_1);
+
+  private static final byte[] EMPTY_PASSWORD_RESPONSE = {0, 0, 0, 3};
+  private static final int AUTHENTICATION_SWITCH_TYPE = 0xFE;
+  private static final int HEADER_BYTE_COUNT = 4;
+
+  private MySqlPing() {}
+
+  /** Returns whether the server has sent a packet within {@code timeout}. */
+  static boolean pingServer(String host, int port, Duration timeout) {
+    var socket = new Socket();
+    boolean hasAnswered = false;
+    try {
+      socket.connect(new InetSocketAddress(host, port), (int) timeout.toMillis());
+      socket.setSoTimeout((int) timeout.toMillis());
+      hasAnswered = readPacketType(socket) >= 0;
+      return hasAnswered;
+    } catch (IOException _) {
+      return false;
+    } finally {
+      boolean needsGreeting = !hasAnswered;
+      Thread.startVirtualThread(() -> completeHandshake(socket, needsGreeting));
+    }
+  }
+
+  /** Also waits for a greeting that was too late for the ping. Closes {@code socket}. */
+  private static void completeHandshake(Socket socket, boolean needsGreeting) {
+    try (socket) {
+      socket.setSoTimeout((int) MySqlConnector.ANSWER_TIMEOUT.toMillis());
+      if (needsGreeting && readPacketType(socket) < 0) {
+        return;
+      }
+      socket.getOutputStream().write(LOGIN_REQUEST);
+      if (readPacketType(socket) == AUTHENTICATION_SWITCH_TYPE) {
+        socket.getOutputStream().write(EMPTY_PASSWORD_RESPONSE);
+        var _ = readPacketType(socket);
+      }
+    } catch (IOException _) {
+      // The ping's result does not depend on the handshake.
+    }
+  }
+
+  /** Consumes a packet of under 64 KiB, and returns its first byte, or -1 if there is none. */
+  private static int readPacketType(Socket socket) throws IOException {
+    InputStream input = socket.getInputStream();
+    byte[] header = input.readNBytes(HEADER_BYTE_COUNT);
+    if (header.length < HEADER_BYTE_COUNT) {
+      return -1;
+    }
+    byte[] payload =
+        input.readNBytes(Byte.toUnsignedInt(header[0]) | Byte.toUnsignedInt(header[1]) << 8);
+    return payload.length == 0 ? -1 : Byte.toUnsignedInt(payload[0]);
+  }
+}
