@@ -3,6 +3,7 @@ package io.crosswind.server.source;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.config.ServerConfig;
+import org.jspecify.annotations.Nullable;
 
 /** Builds errors that name their source. */
 public final class SourceErrors {
@@ -28,8 +29,17 @@ public final class SourceErrors {
         0,
         error.retryAfterMillis(),
         error.kind(),
-        error.equals(sourceError) ? null : QueryError.Cause.PARTITION_GUARD,
+        error.equals(sourceError) ? findRetryCause(error) : QueryError.Cause.PARTITION_GUARD,
         null);
+  }
+
+  /** Returns the cause of {@code error} if the coordinator needs it to choose a retry. */
+  private static QueryError.@Nullable Cause findRetryCause(QueryError error) {
+    QueryError.Cause cause = error.cause();
+    return cause == QueryError.Cause.OVERSIZED_PARAMETERS
+            || cause == QueryError.Cause.PARTITION_GUARD
+        ? cause
+        : null;
   }
 
   public static QueryError createTransientError(String sqlState, String message) {
