@@ -77,6 +77,6 @@ One run each, on three cores that other work shared.
 | 28 faults at 5 queries/s, MariaDB | No violation; 1,166 answers checked |
 | The same with random plans, MySQL | No violation; 1,022 answers checked. An earlier run at a load average of 150, before `max` became a top-N, had 11 queries of 100 to 180 s and no wrong answer. |
 | Benchmark: 100 queries at scale 0.1, two of five sources on MySQL or MariaDB | Median 0.318 s against 0.328 s with PostgreSQL alone; p99 0.75 s against 0.57 s |
-| Differential with several nodes, four schemas | 8,955 executions and no wrong row. One top-N failed with 53200 under a forced spill, and one plan without rewrites timed out on a busy machine. |
+| Differential with several nodes, five schemas | 12,919 executions and no wrong row. One plan without rewrites timed out on a busy machine. Three sorts failed with 53200 under forced spills, before stages that may restart kept their inputs; the schema with two of them then had no difference in 3,965 executions. |
 
 Not run: MySQL 8 and MariaDB 11.
