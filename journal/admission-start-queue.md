@@ -20,6 +20,8 @@ The wait is the work ahead over that rate. Later arrivals barely change it, so i
 
 `CoordinatorQueue`, `OperatorSlots` and the stall reports stay too. The package did not shrink: it has over 50 named constants instead of 39, with the groups' limits.
 
+One refusal is gone: a small transfer on a link whose earlier transfers starve used to be refused, and now overtakes the queue. No test bounds its latency there.
+
 ## What failed
 
 | Attempt | Result | Change |
@@ -31,6 +33,7 @@ The wait is the work ahead over that rate. Later arrivals barely change it, so i
 | Charging each reader of a shared result replaces the limit on a group's members | `SharedResultHeapTest` lost its node. | Both apply. |
 | Every started query holds capacity until a fraction of `max_queue_ms` has passed | Idle cursors filled an idle node, and with a huge `max_queue_ms` the next query waited forever. | A query that waits only for its client holds no node, and the timeout is at most 5 s. |
 | Every charged query queues, and every started one loads its nodes | On 60 sources of 20 GB, a burst of 200 was bound by their disks, and yet lookups waited 2 to 3 s for a node, which refused four queries. | Cheap queries never wait. One with a slow or disk-bound stage at a source does not count at nodes, and a scan's latency is that of all its chunks. |
+| A shape's last plans never expire | They hold the link rates of their time. A burst on a recovered link was refused from its twelfth query until its first plan was ready. | They are dropped after 10 s without a plan. |
 
 ## The matrix
 

@@ -15,6 +15,9 @@ final class ShapeDemands {
   /** After this time without a plan, one query of the shape is planned whatever the load. */
   private static final Duration MAX_PLAN_AGE = Duration.ofSeconds(3);
 
+  /** A demand holds the rates and link queues of its planning, so an older history is dropped. */
+  private static final Duration MAX_HISTORY_AGE = Duration.ofSeconds(10);
+
   private static final int MAX_DEMAND_COUNT = 20_000;
 
   private record History(List<QueryDemand> demands, long planNanos) {}
@@ -54,10 +57,14 @@ final class ShapeDemands {
   /** Returns the recent demands, newest first, or nothing if this query should be planned. */
   List<QueryDemand> takeDemands(long shape) {
     History history = histories.get(shape);
+    long nowNanos = nanoClock.getAsLong();
+    if (history != null && nowNanos - history.planNanos() > MAX_HISTORY_AGE.toNanos()) {
+      histories.remove(shape, history);
+      return List.of();
+    }
     if (history == null || history.demands().size() < PLAN_COUNT) {
       return List.of();
     }
-    long nowNanos = nanoClock.getAsLong();
     return nowNanos - history.planNanos() > MAX_PLAN_AGE.toNanos()
             && histories.replace(shape, history, new History(history.demands(), nowNanos))
         ? List.of()

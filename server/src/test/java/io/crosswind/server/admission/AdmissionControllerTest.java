@@ -177,6 +177,19 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void admitsABurstOfAShapeThatWasLastPlannedOnACongestedLink() {
+    Plan plan = createPlan(ORDERS, 0.001, 1e6);
+    assertThatThrownBy(() -> admitTypicalPlans(plan, 100)).isInstanceOf(QueryException.class);
+    reservations.forEach(Reservation::close);
+    telemetry.cluster.addSymmetricLink("us", "eu", LinkState.of(0.1, 1e9));
+    nowNanos.addAndGet(Duration.ofMinutes(1).toNanos());
+
+    for (int index = 0; index < 50; index++) {
+      assertThatNoException().isThrownBy(() -> admission.preadmitQuery("ann", 1));
+    }
+  }
+
+  @Test
   void plansEachQueryWhoseConstantsChooseItsSources() {
     var _ = admitUntilRefusal("ann", createPlan(ORDERS, 0.25, 100));
 
@@ -290,6 +303,26 @@ class AdmissionControllerTest {
     assertThat(findRefusal("ann", createPlan(ORDERS, 0.2, 100)).message())
         .contains("server \"orders\"");
     assertThat(findRefusal("ann", createPlan(ORDERS, 0.001, 100))).isNull();
+  }
+
+  @Test
+  void refusesLargeTransfersButNoLookupWhileEarlierOnesStarve() {
+    Plan expensivePlan = createPlan(ORDERS, 0.001, 1e6);
+    Plan cheapPlan = createPlan(ORDERS, 0.001, 5e4);
+    telemetry.cluster.addServer(ORDERS, "sa", IDLE, LinkState.of(0.1, 1e6));
+    var _ = admitUntilRefusal("ann", expensivePlan);
+    assertThat(findRefusal("bob", cheapPlan)).isNull();
+    telemetry.cluster.addSymmetricLink("us", "eu", LinkState.of(0.1, 1e9));
+
+    for (int second = 0; second < 6; second++) {
+      nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
+      var _ = admission.pollQueues();
+      assertThat(findRefusal("ann", expensivePlan)).isNotNull();
+    }
+
+    assertThat(findRefusal("bob", createPlan(ORDERS, 0.001, 100))).isNull();
+    reservations.forEach(Reservation::close);
+    assertThat(findRefusal("bob", cheapPlan)).isNull();
   }
 
   @Test
