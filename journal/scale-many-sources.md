@@ -96,3 +96,7 @@ With C2, `28473069` took 10 ms for the lookup, 15 for the join, 0.2 to 0.4 for e
 
 The lookup's profile is still [flat](cpu-per-query.md): Raft 19%, planning 14%, the exchange 9%, garbage collection 7%, statements 5%, proofs 4%. The kernel has 16%, or 1.7 ms, which
 is about the floor for this pattern of messages and log writes. Reusing whole plans would save at most 14%, so 3.5 ms needs fewer log entries and fewer threads as well. None of the three was built.
+
+## Question for separate machines
+
+Does the growth target hold: 300,000 queries an hour, bursts of 4,800 and 1,000 sources on 15 nodes of 8 cores, with the loss of a node at the peak? One machine has a quarter of those cores, and on three of them a start took minutes, so it cannot separate the nodes' limits from its own.

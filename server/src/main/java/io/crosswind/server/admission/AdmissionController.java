@@ -306,6 +306,10 @@ public final class AdmissionController {
   /** Returns the longest wait above {@code limitFactor} times its resource's limit. */
   private Optional<Wait> findExcessiveWait(List<Wait> waits, double limitFactor) {
     double maxQueueSeconds = getMaxQueueSeconds();
+    if (Math.round(maxQueueSeconds * 1e3) >= Integer.MAX_VALUE) {
+      // False statistics can predict a wait of any length, and no higher limit can be set.
+      return Optional.empty();
+    }
     return waits.stream()
         .filter(wait ->
             wait.seconds()
