@@ -24,7 +24,7 @@ No answer was wrong. Three builds ran: A (1fcf72b5, before a rebase), B (9e06a03
 | Scan of 30 sources | 70 | 141 | A: 133, bound by one slow source | |
 | Integer-key join over 1.2 TB; its estimate | 125 | 325; 1,449 | A: 172; 226 | 170 |
 | Text-key join over 1.2 TB | | `53100` after 31 | A: restarted after 335 with `53100`; cancelled at 450 | Completes, or is refused before it reads |
-| Burst of 200 of the mix, p50 | | 1.8 | A: **4.6**, 4 refused; B: **2.4**; C: **4.2**, **3.7** | |
+| Burst of 200 of the mix, p50 | | 1.8 | A: **4.6**, 4 refused; B: **2.4**; C: **4.2**, **3.7**, **5.0** | |
 | Median estimate error: month, burst's lookups | | 33%, 62% | A: 40%, 74%; B: 32%, 65%; C: 13%, 85% | 20%, 30% |
 
 ## What the run showed

@@ -100,3 +100,19 @@ is about the floor for this pattern of messages and log writes. Reusing whole pl
 ## Question for separate machines
 
 Does the growth target hold: 300,000 queries an hour, bursts of 4,800 and 1,000 sources on 15 nodes of 8 cores, with the loss of a node at the peak? One machine has a quarter of those cores, and on three of them a start took minutes, so it cannot separate the nodes' limits from its own.
+
+## The growth target on separate machines
+
+Fifteen nodes of 8 cores in five regions, 65 to 180 ms apart at 100 Mbit/s, and 1,000 databases on 20 servers on ten machines. Each branch has only 2,000 orders, and links and load did not shift.
+400 users sent 300,000 queries an hour to the three nodes of one region, over the wire protocol without TLS: lookups, joins of five tables, reports and 12 dashboard tiles, with skewed keys. Every answer was checked, and none was wrong. One run each.
+
+| Phase | Queries | p50 s | p99 s (slowdown) | Refused | Median estimate error |
+|---|---|---|---|---|---|
+| `trust_values`, steady | 10,690 | 0.14 | 0.23 (0.9) | 0 | 4% |
+| The same, a burst | 4,800 | 1.3 | 1.9 (7.4) | 0 | 51% |
+| The same, with the first node, a voter and coordinator, killed 1 s into the burst | 4,800 | 8.4 | Slowest answer 9.1 | **2,077**, and 406 beside it | 84% |
+| Default proofs, steady | 4,159 | 0.30 | 0.98 (**3.9**; goal 3) | 0 | 7% |
+| The same, a burst | 4,800 | 6.2 | 7.9 (32) | 0, and 163 beside it | 43% |
+
+All nodes were healthy 51 s after their start, and every source had been read after 73 s. The busiest link carried about 0.7 Mbit/s of control traffic and 0.5 of probes with `trust_values`, and 1.1 and 0.7 without: the goal is 1 in all.
+After the node's loss, the log refused queries with `57P03`, because its leader did not answer in time or was working off a backlog. Steady queries afterwards had a p99 of 0.31 s. Unpruned queries were not run.
