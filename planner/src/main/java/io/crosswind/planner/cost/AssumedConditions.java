@@ -70,7 +70,8 @@ public record AssumedConditions(List<ServerCondition> servers, List<LinkConditio
                   server.site(),
                   server.region(),
                   slowdown == null ? server.load() : applySlowdown(server.load(), slowdown),
-                  path == null ? server.path() : applyCondition(server.path(), path)));
+                  path == null ? server.path() : applyCondition(server.path(), path),
+                  server.hasSerialSnapshots()));
         });
     Map<String, Map<String, LinkState>> newLinks = new HashMap<>();
     measured

@@ -94,6 +94,14 @@ public final class ClusterCostModel implements CostModel {
   }
 
   @Override
+  public double predictSerialDelaySeconds(Site.Server site, int statementCount) {
+    ClusterState.ServerState server = getServer(site);
+    return server.hasSerialSnapshots() && statementCount > 1
+        ? statementCount * server.path().roundTripSeconds()
+        : 0;
+  }
+
+  @Override
   public double estimateSentByteCount(Site site, List<ValueType> types, double textByteCount) {
     return site instanceof Site.Server server
         ? ResultFormat.computeInputByteCount(

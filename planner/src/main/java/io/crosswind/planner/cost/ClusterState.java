@@ -29,8 +29,20 @@ public record ClusterState(
    */
   public record NodeState(String region, LoadState load, long spoolByteCount) {}
 
-  /** {@code path} leads from the server to its gateway and carries uncompressed rows. */
-  public record ServerState(Site.Server site, String region, LoadState load, LinkState path) {}
+  /**
+   * A source's server.
+   *
+   * @param path leads from the server to its gateway and carries uncompressed rows
+   * @param hasSerialSnapshots whether the server cannot share a snapshot between connections, as a
+   *     standby cannot. A query's statements then run undivided and one at a time, and if there are
+   *     several, each is followed by a round trip for its check.
+   */
+  public record ServerState(
+      Site.Server site, String region, LoadState load, LinkState path, boolean hasSerialSnapshots) {
+    public ServerState(Site.Server site, String region, LoadState load, LinkState path) {
+      this(site, region, load, path, false);
+    }
+  }
 
   public static Builder builder() {
     return new Builder();
@@ -63,7 +75,11 @@ public record ClusterState(
     }
 
     public Builder addServer(Site.Server site, String region, LoadState load, LinkState path) {
-      servers.put(site.server(), new ServerState(site, region, load, path));
+      return addServer(new ServerState(site, region, load, path));
+    }
+
+    public Builder addServer(ServerState server) {
+      servers.put(server.site().server(), server);
       return this;
     }
 

@@ -36,6 +36,12 @@ public interface CostModel {
   /** Returns the time to run a stage at {@code site} now, with its queue and its round trips. */
   double predictStageSeconds(Site site, WorkEstimate.Work work, double inputByteCount);
 
+  /**
+   * Returns the least delay that {@code statementCount} statements of one query have at {@code
+   * server} because it cannot share a snapshot between connections; 0 if it can.
+   */
+  double predictSerialDelaySeconds(Site.Server server, int statementCount);
+
   /** Returns the size of an input of {@code types} on its way into {@code site}. */
   default double estimateSentByteCount(Site site, List<ValueType> types, double textByteCount) {
     return textByteCount;

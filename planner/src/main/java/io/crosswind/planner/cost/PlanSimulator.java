@@ -2,6 +2,8 @@ package io.crosswind.planner.cost;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.plan.ExecutionProgress;
@@ -13,7 +15,9 @@ import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.plan.WorkEstimate;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +84,12 @@ final class PlanSimulator {
   private final Map<Long, SimulatedStage> stages = new HashMap<>();
   private final Map<String, Double> dispatchSecondsByNode = new HashMap<>();
 
+  /** Has each server with serial snapshots once for each of its stages. */
+  private final Multiset<Site.Server> serialServers = HashMultiset.create();
+
+  /** The running statement of each of them, and then those that wait for it. */
+  private final Map<Site.Server, Deque<Runnable>> serialQueues = new HashMap<>();
+
   PlanSimulator(ClusterCostModel model, ExecutionProgress progress) {
     this.model = model;
     this.progress = progress;
@@ -119,6 +129,10 @@ final class PlanSimulator {
         new SimulatedStage(
             stage, dispatched == null ? StageProgress.DISPATCHED : dispatched.progress());
     stages.put(stage.id(), simulated);
+    if (stage.site() instanceof Site.Server server
+        && model.getServer(server).hasSerialSnapshots()) {
+      serialServers.add(server);
+    }
     simulated.work =
         dispatched == null
             ? stage.work().expected()
@@ -264,37 +278,69 @@ final class PlanSimulator {
       startOutputs(simulated, stage);
       finishStage(simulated);
     } else if (stage.site() instanceof Site.Server server) {
-      boolean isRunning = simulated.progress.state() == StageProgress.State.RUNNING;
-      LinkState path = model.getServer(server).path();
-      // The path's state is that of one connection, and the parts of a statement run side by side.
-      int partCount = StatementParts.ofPath(path).countParts(stage, simulated.inputByteCount);
-      SimulatedFlow rows =
-          resources.createServerFlow(
-              server,
-              ResultFormat.computeByteCount(
-                  Math.max(0, simulated.work.rowCount() - (double) simulated.progress.rowCount())
-                      / partCount,
-                  Math.max(0, simulated.work.byteCount() - (double) simulated.progress.byteCount())
-                      / partCount,
-                  stage.columnTypes(),
-                  path.roundTripSeconds()),
-              () -> finishStage(simulated));
-      double statementByteCount =
-          ClusterCostModel.MESSAGE_BYTE_COUNT + simulated.inputByteCount / partCount;
-      events.scheduleAfter(
-          isRunning
-              ? 0
-              : HANDOFF_SECONDS
-                  + path.predictLatencySeconds(statementByteCount)
-                  + statementByteCount / path.bytesPerSecond(),
-          () -> {
-            rows.handleProducerStart();
-            executeStage(simulated, stage, rows::handleProducerFinish);
-          });
+      if (serialServers.contains(server)) {
+        queueStatement(simulated, stage, server);
+      } else {
+        int partCount =
+            StatementParts.ofPath(model.getServer(server).path())
+                .countParts(stage, simulated.inputByteCount);
+        startStatement(simulated, stage, server, partCount, () -> finishStage(simulated));
+      }
     } else {
       events.scheduleAfter(
           HANDOFF_SECONDS, () -> executeStage(simulated, stage, () -> finishStage(simulated)));
     }
+  }
+
+  /** Runs the statement after the earlier ones of the query at {@code server}. */
+  private void queueStatement(SimulatedStage simulated, Stage stage, Site.Server server) {
+    Deque<Runnable> queue = serialQueues.computeIfAbsent(server, _ -> new ArrayDeque<>());
+    int statementCount = serialServers.count(server);
+    double checkSeconds = model.predictSerialDelaySeconds(server, statementCount) / statementCount;
+    Runnable onChecked =
+        () -> {
+          queue.removeFirst();
+          if (!queue.isEmpty()) {
+            queue.getFirst().run();
+          }
+          finishStage(simulated);
+        };
+    queue.add(() ->
+        startStatement(
+            simulated, stage, server, 1, () -> events.scheduleAfter(checkSeconds, onChecked)));
+    if (queue.size() == 1) {
+      queue.getFirst().run();
+    }
+  }
+
+  /** The path's state is that of one connection, and the parts of a statement run side by side. */
+  private void startStatement(
+      SimulatedStage simulated, Stage stage, Site.Server server, int partCount, Runnable onFinish) {
+    boolean isRunning = simulated.progress.state() == StageProgress.State.RUNNING;
+    LinkState path = model.getServer(server).path();
+    SimulatedFlow rows =
+        resources.createServerFlow(
+            server,
+            ResultFormat.computeByteCount(
+                Math.max(0, simulated.work.rowCount() - (double) simulated.progress.rowCount())
+                    / partCount,
+                Math.max(0, simulated.work.byteCount() - (double) simulated.progress.byteCount())
+                    / partCount,
+                stage.columnTypes(),
+                path.roundTripSeconds()),
+            onFinish);
+    double statementByteCount =
+        ClusterCostModel.MESSAGE_BYTE_COUNT + simulated.inputByteCount / partCount;
+    events.scheduleAfter(
+        isRunning
+            ? 0
+            : HANDOFF_SECONDS
+                + path.predictLatencySeconds(statementByteCount)
+                + statementByteCount / path.bytesPerSecond(),
+        () -> {
+          rows.handleProducerStart();
+          executeStage(simulated, stage, rows::handleProducerFinish);
+        });
   }
 
   private void executeStage(SimulatedStage simulated, Stage stage, Runnable onFinish) {

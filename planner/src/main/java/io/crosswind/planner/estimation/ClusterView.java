@@ -116,7 +116,7 @@ public final class ClusterView {
         outgoingLinks.forEach((toNode, report) -> state.addLink(fromNode, toNode, report.link())));
     knownRegionsByNode.putAll(regionsByNode);
     listServerStates(nowSeconds, regionsByNode.keySet(), placements, isLoadIgnored)
-        .forEach(each -> state.addServer(each.site(), each.region(), each.load(), each.path()));
+        .forEach(state::addServer);
     return state;
   }
 
@@ -156,8 +156,8 @@ public final class ClusterView {
                 site,
                 placement.region(),
                 adjustLoad(nowSeconds, site, load, isLoadIgnored),
-                inheritLinkRate(
-                    nowSeconds, placement, received.report().path(), unavailableNodes)));
+                inheritLinkRate(nowSeconds, placement, received.report().path(), unavailableNodes),
+                received.report().hasSerialSnapshots()));
       }
     }
     return states;

@@ -57,6 +57,7 @@ public sealed interface Report {
    * @param path from the server to the sender; down if the server is unreachable
    * @param slowdown the slowdown to display
    * @param backlogFactor the factor that has fitted the backlog of {@code load} to its drain rate
+   * @param hasSerialSnapshots see {@link ClusterState.ServerState}
    */
   record ServerReport(
       String server,
@@ -67,7 +68,8 @@ public sealed interface Report {
       int runningCount,
       int queuedCount,
       float ageSeconds,
-      float backlogFactor)
+      float backlogFactor,
+      boolean hasSerialSnapshots)
       implements Report {
     @Override
     public String getSubject() {
@@ -78,6 +80,7 @@ public sealed interface Report {
     public boolean differsFrom(Report sent) {
       var other = (ServerReport) sent;
       return isLagging != other.isLagging
+          || hasSerialSnapshots != other.hasSerialSnapshots
           || isLoadChanged(load, other.load)
           || isLinkChanged(path, other.path)
           || isLinkChanged(path.limitToSaturatedRate(), other.path.limitToSaturatedRate());

@@ -36,7 +36,10 @@ final class ServerSelector {
    */
   private static final double DAMPING_SECONDS = 1;
 
-  private static final Work NOMINAL_WORK = new Work(100, 5_000, 0.01);
+  /** The statements that a plan sends to one source, and their total work. */
+  private record SourceWork(Work work, int statementCount) {}
+
+  private static final SourceWork NOMINAL_WORK = new SourceWork(new Work(100, 5_000, 0.01), 2);
 
   private final CostModel costModel;
   private final RandomGenerator random;
@@ -104,10 +107,13 @@ final class ServerSelector {
 
   /** Takes the server that is best for the work that {@code plan} gives each source. */
   Map<String, Site.Server> chooseServersForPlan(Plan plan) {
-    Map<String, Work> workBySource = new HashMap<>();
+    Map<String, SourceWork> workBySource = new HashMap<>();
     for (Stage stage : plan.stages()) {
       if (stage.site() instanceof Site.Server server) {
-        workBySource.merge(server.source(), stage.work().expected(), ServerSelector::addWork);
+        workBySource.merge(
+            server.source(),
+            new SourceWork(stage.work().expected(), 1),
+            ServerSelector::addSourceWork);
       }
     }
 
@@ -132,6 +138,11 @@ final class ServerSelector {
     return servers;
   }
 
+  private static SourceWork addSourceWork(SourceWork first, SourceWork second) {
+    return new SourceWork(
+        addWork(first.work(), second.work()), first.statementCount() + second.statementCount());
+  }
+
   private static Work addWork(Work first, Work second) {
     return new Work(
         first.rowCount() + second.rowCount(),
@@ -140,7 +151,7 @@ final class ServerSelector {
         Stream.concat(first.pageReads().stream(), second.pageReads().stream()).toList());
   }
 
-  private Site.Server chooseServer(List<Site.Server> candidates, Work work) {
+  private Site.Server chooseServer(List<Site.Server> candidates, SourceWork work) {
     return candidates.size() == 1
         ? candidates.getFirst()
         : Collections.min(
@@ -153,8 +164,9 @@ final class ServerSelector {
    * a share in proportion to its capacity, which is reduced the longer its wait is. A query that
    * has started leaves the choice to the gateways.
    */
-  private Site.Server drawServer(List<Site.Server> candidates, Work work) {
-    Site.Server best = chooseServer(candidates, work);
+  private Site.Server drawServer(List<Site.Server> candidates, SourceWork sourceWork) {
+    Work work = sourceWork.work();
+    Site.Server best = chooseServer(candidates, sourceWork);
     if (candidates.size() == 1) {
       return best;
     }
@@ -175,7 +187,7 @@ final class ServerSelector {
         || costModel.getLoad(best).backlog().countStages() < 1) {
       return best;
     }
-    double bestSeconds = predictRoundTripSeconds(costModel, best, work);
+    double bestSeconds = predictSeconds(best, sourceWork);
     hasDrawn = true;
     double[] weights = new double[candidates.size()];
     for (int index = 0; index < weights.length; index++) {
@@ -185,8 +197,7 @@ final class ServerSelector {
           predictTransferSeconds(server, work) - predictTransferSeconds(best, work)
               > maxWaitSeconds / 2;
       double timeRatio =
-          (predictRoundTripSeconds(costModel, server, work) + DAMPING_SECONDS)
-              / (bestSeconds + DAMPING_SECONDS);
+          (predictSeconds(server, sourceWork) + DAMPING_SECONDS) / (bestSeconds + DAMPING_SECONDS);
       weights[index] =
           isTooFar
               ? 0
@@ -218,9 +229,13 @@ final class ServerSelector {
         + costModel.predictTransferSeconds(server.node(), coordinator, work.byteCount());
   }
 
-  private double scoreServer(Site.Server server, Work work) {
+  private double predictSeconds(Site.Server server, SourceWork work) {
+    return predictRoundTripSeconds(costModel, server, work.work())
+        + costModel.predictSerialDelaySeconds(server, work.statementCount());
+  }
 
-    return predictRoundTripSeconds(costModel, server, work)
+  private double scoreServer(Site.Server server, SourceWork work) {
+    return predictSeconds(server, work)
         * tieBreakers.computeIfAbsent(server, _ -> 1 + TIE_FRACTION * random.nextDouble());
   }
 }

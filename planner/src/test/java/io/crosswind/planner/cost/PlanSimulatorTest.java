@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,20 @@ class PlanSimulatorTest {
   @Test
   void predictsOneRoundTripPlusExecution() {
     assertThat(predictSeconds(createScan(0, 100, 0.2))).isCloseTo(0.302, within(0.002));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 3, 0.3", "true, 1, 0.3", "true, 3, 1.3"})
+  void runsStatementsOfASerialSnapshotInSequenceWithTheirChecks(
+      boolean hasSerialSnapshots, int statementCount, double expectedSeconds) {
+    cluster.addServer(
+        new ClusterState.ServerState(
+            EU_SERVER, "sa", IDLE, LinkState.of(0.2, 1e9), hasSerialSnapshots));
+    Stage[] scans =
+        IntStream.range(0, statementCount)
+            .mapToObj(index -> createScan(index, 100, 0))
+            .toArray(Stage[]::new);
+    assertThat(predictSeconds(scans)).isCloseTo(expectedSeconds, within(0.02));
   }
 
   @Test

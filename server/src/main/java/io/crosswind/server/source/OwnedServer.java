@@ -351,7 +351,8 @@ final class OwnedServer implements Reconnector.Listener, AutoCloseable {
         getDrainRate(),
         getLagSeconds(),
         findSession().map(ServerSession::getSaturatedTransfer).orElse(SaturatedTransfer.NONE),
-        disk.getSchedule().getState());
+        disk.getSchedule().getState(),
+        hasSerialSnapshots());
   }
 
   @Override

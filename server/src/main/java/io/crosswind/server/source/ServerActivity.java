@@ -19,4 +19,5 @@ public record ServerActivity(
     DrainRate drainRate,
     double replicaLagSeconds,
     SaturatedTransfer saturatedTransfer,
-    DiskState disk) {}
+    DiskState disk,
+    boolean hasSerialSnapshots) {}

@@ -32,7 +32,8 @@ final class DrainCalibration {
         report.runningCount(),
         report.queuedCount(),
         report.ageSeconds(),
-        idleSeconds == 0 ? 1 : (float) (backlog.sumIdleSeconds() / idleSeconds));
+        idleSeconds == 0 ? 1 : (float) (backlog.sumIdleSeconds() / idleSeconds),
+        report.hasSerialSnapshots());
   }
 
   /**

@@ -239,7 +239,8 @@ final class ServerMonitor {
             activity.runningCount(),
             activity.queuedCount(),
             (float) path.getAgeSeconds(server),
-            1);
+            1,
+            activity.hasSerialSnapshots());
     cachedReport =
         config.planner().loadBalancingPolicies().contains(LoadBalancingPolicy.DRAIN_RATE)
             ? DrainCalibration.calibrateReport(report, activity.drainRate())
