@@ -117,21 +117,20 @@ class LostConnectionTest {
     assertThat(gateway.readVersion("t").name().name()).isEqualTo("t");
   }
 
-  /** If the server measures as distant, a second run bypasses the held connection. */
   @Test
-  void lostResultOfAShortStatementIsATransientErrorOrComesFromItsHedge() {
+  void lostResultOfAShortStatementIsATransientError() {
     proxy.holdConnection("marker");
     String sql =
         "SELECT repeat(CASE WHEN n > 100 THEN 'marker' ELSE '-' END, 1000) FROM generate_series(1, 50000) n";
     try (SnapshotLease lease = gateway.openSnapshot()) {
-      assertThat(
+      assertThatThrownBy(() ->
               TestGateway.executeStatement(
-                      lease, TestGateway.createStatement(sql, List.of()), new CancellationToken())
-                  .size())
-          .isEqualTo(50_000);
-    } catch (QueryException failure) {
-      assertThat(failure.getError().kind()).isEqualTo(QueryError.Kind.TRANSIENT);
-      assertThat(failure).hasMessageContaining("its backend waited for the network");
+                  lease, TestGateway.createStatement(sql, List.of()), new CancellationToken()))
+          .hasMessageContaining("its backend waited for the network")
+          .isInstanceOfSatisfying(
+              QueryException.class,
+              failure ->
+                  assertThat(failure.getError().kind()).isEqualTo(QueryError.Kind.TRANSIENT));
     }
   }
 

@@ -65,7 +65,7 @@ public final class TestGateway implements AutoCloseable {
     return createStatement(sql, tables, 0.001);
   }
 
-  /** Returns a statement that is neither hedged nor pipelined, even if a busy machine looks far. */
+  /** Returns a statement that is not pipelined, even if a busy machine looks far. */
   static SourceStatement createExclusiveStatement(String sql) {
     return createStatement(sql, List.of(), 1);
   }
