@@ -43,6 +43,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One filter for links, load and disks](cost-one-filter.md)
 - [An oracle for adaptive planning](cost-oracle.md)
 - [One estimator over physical quantities](cost-quantities.md)
+- [Pricing the serial statements of a standby](cost-serial-snapshots.md)
 - [Telling work from load](cost-work-and-load.md)
 
 ## Execution and plan switches
@@ -90,6 +91,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Fewer bytes between a gateway and a distant server](source-packed-keys.md)
 - [Results from distant servers](source-packed-rows.md)
 - [Packing with less CPU, and splitting by the measured window](source-windows.md)
+- [Mechanisms whose gain was within the noise](source-statement-hedge.md)
 - [Reading dense keys as ranges](source-dense-keys.md)
 - [Slots, and several statements on one connection](source-pipelining.md)
 - [One scan schedule for each server](source-scan-schedule.md)
