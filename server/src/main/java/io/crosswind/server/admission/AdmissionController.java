@@ -172,10 +172,15 @@ public final class AdmissionController {
    * SQLSTATE 53000.
    */
   public Reservation admitReader(String user, Plan plan, boolean isStored) {
+    return admitReader(user, Demand.estimateResultByteCount(plan), isStored);
+  }
+
+  /** Like the other overload, for a result of {@code byteCount} bytes as text. */
+  public Reservation admitReader(String user, double byteCount, boolean isStored) {
     ClusterCostModel model = telemetry.getCostModel();
     QueryDemand demand =
         QueryDemand.create(
-            Demand.listDeliveryDemands(plan, isStored, model), model, getMaxQueueSeconds());
+            Demand.listDeliveryDemands(byteCount, isStored, model), model, getMaxQueueSeconds());
     List<Wait> waits =
         listWaits(user, demand, _ -> false).stream()
             .map(wait -> new Wait(wait.resource(), wait.seconds() - wait.queueSeconds(), 0))

@@ -98,13 +98,16 @@ record Demand(
     return demands;
   }
 
-  /** Returns what each reader of the result needs, whether or not it shares the execution. */
-  static List<Demand> listDeliveryDemands(Plan plan, boolean isStored, ClusterCostModel model) {
-    double byteCount =
-        plan.stages().stream()
-            .filter(stage -> plan.result().producerIds().contains(stage.id()))
-            .mapToDouble(stage -> estimateByteCount(stage, plan.result()))
-            .sum();
+  static double estimateResultByteCount(Plan plan) {
+    return plan.stages().stream()
+        .filter(stage -> plan.result().producerIds().contains(stage.id()))
+        .mapToDouble(stage -> estimateByteCount(stage, plan.result()))
+        .sum();
+  }
+
+  /** Returns what each reader of a result of {@code byteCount} needs, whatever produced it. */
+  static List<Demand> listDeliveryDemands(
+      double byteCount, boolean isStored, ClusterCostModel model) {
     List<Demand> demands = new ArrayList<>();
     if (byteCount >= MIN_QUEUED_BYTE_COUNT) {
       demands.add(createTransferCpu(RESULT_ID, model.getCoordinatorNode(), byteCount));

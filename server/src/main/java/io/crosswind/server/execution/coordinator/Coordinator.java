@@ -3,7 +3,6 @@ package io.crosswind.server.execution.coordinator;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.algebra.Fingerprints;
-import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.cost.QueryEstimate;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
@@ -28,7 +27,6 @@ import io.crosswind.server.query.RunningQuery;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -43,8 +41,6 @@ public final class Coordinator implements QueryService, AutoCloseable {
 
   /** Multi-host clients return to a restarted node as soon as it listens, before it has joined. */
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(5);
-
-  private static final Prediction NO_WORK = new Prediction(0, 0, 0, 0, Map.of());
 
   private final long creationNanos = System.nanoTime();
   private final CoordinatorServices services;
@@ -263,11 +259,8 @@ public final class Coordinator implements QueryService, AutoCloseable {
       CancellationToken cancellation) {
     QueryWork work =
         groups.assignWork(
-            request, now, cancellation, () -> admitWork(request, now, isStored, cancellation));
+            request, now, isStored, cancellation, () -> admitWork(request, now, isStored, cancellation));
     try {
-      if (work instanceof GroupMember member && !member.isFirst()) {
-        member.admitDelivery(isStored);
-      }
       var space = PauseReservation.reserveSpace(work, isStored, services.worker());
       try {
         Submission submission = saveSubmission(work, now, isStored, idempotencyKey);
@@ -565,7 +558,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
           services
               .telemetry()
               .estimateQuery(
-                  NO_WORK, (System.nanoTime() - hit.request().receivedNanos()) / 1e9, isStored);
+                  DeliveryTime.predictCacheHit(hit, isStored, services), (System.nanoTime() - hit.request().receivedNanos()) / 1e9, isStored);
     };
   }
 

@@ -4,6 +4,7 @@ import io.crosswind.planner.cost.CostModel;
 import io.crosswind.planner.cost.Prediction;
 import io.crosswind.planner.plan.Plan;
 import java.util.Comparator;
+import java.util.Map;
 
 /** Predicts the parts of a query's time that are no stage of its plan. */
 final class DeliveryTime {
@@ -33,6 +34,15 @@ final class DeliveryTime {
         prediction.stages());
   }
 
+  static Prediction predictCacheHit(CacheHit hit, boolean isStored, CoordinatorServices services) {
+    double seconds =
+        isStored
+            ? hit.reservation().getLinkWaitSeconds()
+                + predictCopySeconds((double) hit.entry().countTextBytes(), services.telemetry().getCostModel())
+            : 0;
+    return new Prediction(seconds, seconds, 0, 0, Map.of());
+  }
+
   static double predictResultBytes(Plan plan) {
     return plan.stages().stream()
         .filter(stage -> plan.result().producerIds().contains(stage.id()))
@@ -47,7 +57,10 @@ final class DeliveryTime {
    * node, preferably of another region.
    */
   static double predictCopySeconds(Plan plan, CostModel costModel) {
-    double byteCount = predictResultBytes(plan);
+    return predictCopySeconds(predictResultBytes(plan), costModel);
+  }
+
+  private static double predictCopySeconds(double byteCount, CostModel costModel) {
     String coordinator = costModel.getCoordinatorNode();
     return costModel.listNodes().stream()
         .filter(node -> !node.equals(coordinator))

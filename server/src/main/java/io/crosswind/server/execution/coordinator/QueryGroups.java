@@ -39,21 +39,19 @@ final class QueryGroups {
 
   /**
    * Returns a new query's cached result, or its membership once its group is planned and admitted.
-   * Only the first member calls {@code planner}. The caller must close the result.
+   * Only the first member calls {@code planner}; any other query is admitted by its delivery. The
+   * caller must close the result.
    */
   QueryWork assignWork(
       QueryRequest request,
       Instant submissionTime,
+      boolean isStored,
       CancellationToken cancellation,
       Supplier<QueryGroup.Work> planner) {
     Optional<GroupKey> key = createKey(request, submissionTime, 0);
     Optional<ResultCache.Entry> cached = key.flatMap(each -> findCachedResult(each, request));
     if (cached.isPresent()) {
-      return new CacheHit(
-          request,
-          cached.get(),
-          services.admission().countQuery(request.user()),
-          services.worker().getDeliveryBudget().openAccount(request.user()));
+      return admitCacheHit(request, cached.get(), isStored);
     }
     while (true) {
       GroupMember member = addMember(key, request, /* requiresWork= */ false);
@@ -64,6 +62,7 @@ final class QueryGroups {
         }
         if (awaitWork(member, request, cancellation)) {
           if (member.getGroup().isShareable()) {
+            member.admitDelivery(isStored);
             return member;
           }
           key = Optional.empty();
@@ -118,6 +117,18 @@ final class QueryGroups {
           || !group.getUser().equals(request.user())) {
         return false;
       }
+      throw Coordinator.countRefusal(failure);
+    }
+  }
+
+  private CacheHit admitCacheHit(QueryRequest request, ResultCache.Entry entry, boolean isStored) {
+    try {
+      return new CacheHit(
+          request,
+          entry,
+          services.admission().admitReader(request.user(), (double) entry.countTextBytes(), isStored),
+          services.worker().getDeliveryBudget().openAccount(request.user()));
+    } catch (QueryException failure) {
       throw Coordinator.countRefusal(failure);
     }
   }

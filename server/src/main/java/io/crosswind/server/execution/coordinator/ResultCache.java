@@ -29,6 +29,10 @@ final class ResultCache {
    */
   record Entry(
       List<Batch> batches, List<SnapshotReport> snapshots, long currentNanos, long byteCount) {
+    long countTextBytes() {
+      return batches.stream().mapToLong(Batch::getByteCount).sum();
+    }
+
     List<Spool.Morsel> listMorsels() {
       return batches.stream()
           .map(
