@@ -12,4 +12,15 @@ public record QueryEstimate(
     double p90Seconds,
     double elapsedSeconds,
     double modelSeconds,
-    int concurrencyLevel) {}
+    int concurrencyLevel) {
+  /** Returns this estimate, with at least {@code minSeconds} after the elapsed part. */
+  public QueryEstimate withMinRemainder(double minSeconds) {
+    double addedSeconds = Math.max(0, elapsedSeconds + minSeconds - seconds);
+    return new QueryEstimate(
+        seconds + addedSeconds,
+        p90Seconds + addedSeconds,
+        elapsedSeconds,
+        modelSeconds,
+        concurrencyLevel);
+  }
+}

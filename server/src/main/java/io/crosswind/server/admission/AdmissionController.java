@@ -23,11 +23,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,15 @@ public final class AdmissionController {
 
   /** A query that was admitted before its planning is refused only if it has become much worse. */
   private static final double PREADMITTED_LIMIT_FACTOR = 1.5;
+
+  /** After this time, a client has waited too long for a refusal to be of use. */
+  private static final Duration MAX_REFUSAL_DELAY = Duration.ofMillis(200);
+
+  /** Such a query is refused only beyond this multiple of {@code max_queue_ms}. */
+  public static final int LATE_LIMIT_FACTOR = 3;
+
+  /** A query whose work turns out to exceed its charge by this factor is judged as a new one. */
+  private static final double MAX_WORK_RATIO = 3;
 
   static final Duration MAX_REPORT_AGE = Duration.ofSeconds(3);
 
@@ -61,6 +71,13 @@ public final class AdmissionController {
   private final GroupQuotas groupQuotas;
   private volatile boolean hasLocalStall;
 
+  /** Which wait refuses a query. */
+  private enum Limit {
+    NORMAL,
+    PREADMITTED,
+    LATE
+  }
+
   /** The wait at one resource, of which {@code queueSeconds} precede the query's start. */
   private record Wait(Resource resource, double seconds, double queueSeconds) {}
 
@@ -68,12 +85,27 @@ public final class AdmissionController {
   public final class Preadmission implements AutoCloseable {
     private final String user;
     private final long shape;
-    private final @Nullable Ticket ticket;
+    private final long arrivalNanos;
+    private final CompletableFuture<Boolean> ownPlan = new CompletableFuture<>();
+    private final Optional<CompletableFuture<Boolean>> sample;
+    private @Nullable Ticket ticket;
 
-    private Preadmission(String user, long shape, @Nullable Ticket ticket) {
+    private Preadmission(String user, long shape, long arrivalNanos, @Nullable Ticket ticket) {
       this.user = user;
       this.shape = shape;
+      this.arrivalNanos = arrivalNanos;
       this.ticket = ticket;
+      sample = ticket == null ? shapeDemands.joinSample(shape, ownPlan) : Optional.empty();
+    }
+
+    /** Returns the end of another query's planning, after which a new preadmission knows more. */
+    public Optional<CompletableFuture<Boolean>> findPendingPlan() {
+      return sample.filter(plan -> !plan.equals(ownPlan)).map(CompletableFuture::copy);
+    }
+
+    /** Returns false if the decision on this query waits for its own plan. */
+    public boolean isAdmitted() {
+      return ticket != null;
     }
 
     /**
@@ -84,19 +116,23 @@ public final class AdmissionController {
      */
     public Reservation admitPlan(
         Plan plan, double predictedSeconds, boolean isStored, boolean isTypical) {
-      QueryDemand demand =
-          Reservation.createDemand(plan, isStored, reservationServices)
-              .limitLatency(predictedSeconds);
-      if (isTypical) {
-        shapeDemands.recordDemand(shape, demand);
-      } else {
-        shapeDemands.removeShape(shape);
-      }
-      List<Wait> waits = listWaits(user, demand, _ -> false);
-      refuseIfOverloaded(findExcessiveWait(waits, ticket == null ? 1 : PREADMITTED_LIMIT_FACTOR));
+      QueryDemand demand = recordDemand(plan, predictedSeconds, isStored, isTypical);
+      List<Wait> waits = listWaits(user, demand, /* countsPlanning= */ false);
+      refuseIfOverloaded(findExcessiveWait(waits, getLimit(demand)));
       var reservation = new Reservation(reservationServices, user, summarizeWaits(waits));
       reservation.submitDemand(plan, isStored, demand, /* mayWait= */ true);
       return reservation;
+    }
+
+    /** Like {@link #admitPlan}, for a query that will wait and be planned again. */
+    public void admitUnmeasuredPlan(
+        Plan plan, double predictedSeconds, boolean isStored, boolean isTypical) {
+      QueryDemand demand = recordDemand(plan, predictedSeconds, isStored, isTypical);
+      if (ticket == null) {
+        refuseIfOverloaded(
+            findExcessiveWait(listWaits(user, demand, /* countsPlanning= */ true), Limit.NORMAL));
+        ticket = queue.addPlanningQuery(user, demand);
+      }
     }
 
     @Override
@@ -104,6 +140,37 @@ public final class AdmissionController {
       if (ticket != null) {
         queue.removeQuery(ticket);
       }
+      if (sample.equals(Optional.of(ownPlan)) && !ownPlan.isDone()) {
+        shapeDemands.finishSample(shape);
+      }
+    }
+
+    private QueryDemand recordDemand(
+        Plan plan, double predictedSeconds, boolean isStored, boolean isTypical) {
+      QueryDemand demand =
+          Reservation.createDemand(plan, isStored, reservationServices)
+              .limitLatency(predictedSeconds);
+      if (isTypical) {
+        shapeDemands.recordDemand(shape, plan, demand);
+      } else {
+        shapeDemands.clearDemands(shape);
+      }
+      return demand;
+    }
+
+    private Limit getLimit(QueryDemand demand) {
+      if (ticket == null || isUnderestimated(ticket.demand, demand)) {
+        return Limit.NORMAL;
+      }
+      return nanoClock.getAsLong() - arrivalNanos > MAX_REFUSAL_DELAY.toNanos()
+          ? Limit.LATE
+          : Limit.PREADMITTED;
+    }
+
+    /** One large plan may be due to its constants, but a measurement changes all recent plans. */
+    private boolean isUnderestimated(QueryDemand charged, QueryDemand planned) {
+      return Stream.concat(Stream.of(planned), shapeDemands.listDemands(shape).stream())
+          .allMatch(each -> each.sumSiteSeconds() > MAX_WORK_RATIO * charged.sumSiteSeconds());
     }
   }
 
@@ -147,24 +214,33 @@ public final class AdmissionController {
         : staleModel.getModel();
   }
 
-  /** Refuses a query before its planning if each recent plan of its shape would be refused. */
+  /** Counts a query while {@code wait} delays its planning. */
+  public <T> T runWait(String user, Supplier<T> wait) {
+    return coordinator.runWait(user, wait);
+  }
+
   public Preadmission preadmitQuery(String user, long shape) {
+    return preadmitQuery(user, shape, nanoClock.getAsLong());
+  }
+
+  /**
+   * Decides on a query before its planning, by the recent plans of its shape and the queries that
+   * are planned before it. Refuses it if each of enough such plans would be refused.
+   */
+  public Preadmission preadmitQuery(String user, long shape, long arrivalNanos) {
     Optional<Wait> excessiveWait = Optional.empty();
-    for (QueryDemand demand : shapeDemands.takeDemands(shape)) {
-      // A gateway may merge the statements of a burst, so these count only once it has refused.
+    List<QueryDemand> demands = shapeDemands.takeDemands(shape);
+    for (QueryDemand demand : demands) {
       excessiveWait =
-          findExcessiveWait(
-              listWaits(
-                  user,
-                  demand,
-                  resource -> !resource.isServer() || getController(resource).isOverloaded()),
-              1);
+          findExcessiveWait(listWaits(user, demand, /* countsPlanning= */ true), Limit.NORMAL);
       if (excessiveWait.isEmpty()) {
-        return new Preadmission(user, shape, queue.addPlanningQuery(user, demand));
+        return new Preadmission(user, shape, arrivalNanos, queue.addPlanningQuery(user, demand));
       }
     }
-    refuseIfOverloaded(excessiveWait);
-    return new Preadmission(user, shape, null);
+    if (demands.size() == ShapeDemands.PLAN_COUNT) {
+      refuseIfOverloaded(excessiveWait);
+    }
+    return new Preadmission(user, shape, arrivalNanos, null);
   }
 
   /**
@@ -182,10 +258,10 @@ public final class AdmissionController {
         QueryDemand.create(
             Demand.listDeliveryDemands(byteCount, isStored, model), model, getMaxQueueSeconds());
     List<Wait> waits =
-        listWaits(user, demand, _ -> false).stream()
+        listWaits(user, demand, /* countsPlanning= */ false).stream()
             .map(wait -> new Wait(wait.resource(), wait.seconds() - wait.queueSeconds(), 0))
             .toList();
-    refuseIfOverloaded(findExcessiveWait(waits, 1));
+    refuseIfOverloaded(findExcessiveWait(waits, Limit.NORMAL));
     var reservation = new Reservation(reservationServices, user, summarizeWaits(waits));
     reservation.submitDemand(null, isStored, demand, /* mayWait= */ false);
     return reservation;
@@ -207,6 +283,11 @@ public final class AdmissionController {
     return counts.getRunningQueryCount();
   }
 
+  /** See {@link CoordinatorQueue#predictExecutionSeconds}. */
+  public double predictMinExecutionSeconds() {
+    return coordinator.predictExecutionSeconds();
+  }
+
   /** Counts a query that has no work to charge. */
   public Reservation countQuery(String user) {
     return new Reservation(reservationServices, user, Reservation.Waits.NONE);
@@ -219,7 +300,7 @@ public final class AdmissionController {
 
   /** Plans a statement that {@link #admitAnalysis} has admitted. A refusal now would come late. */
   public <T> T runPlanning(String user, Supplier<T> planning) {
-    return coordinator.runPreparation(user, planning);
+    return coordinator.runPlanning(user, planning);
   }
 
   /** Analyzes a statement, unless this node is overloaded. */
@@ -230,7 +311,7 @@ public final class AdmissionController {
               .formatted(coordinator.countQueries(), coordinator.countQueries(user), user),
           getMaxQueueSeconds() / 2);
     }
-    return coordinator.runPreparation(user, preparation);
+    return coordinator.runAnalysis(user, preparation);
   }
 
   /** Runs the timers of the queue, and returns this node's report. Call this periodically. */
@@ -260,8 +341,7 @@ public final class AdmissionController {
   }
 
   /** The wait is the time in the queue, plus the delay from the work that has started. */
-  private List<Wait> listWaits(
-      String user, QueryDemand demand, Predicate<Resource> countsPlanning) {
+  private List<Wait> listWaits(String user, QueryDemand demand, boolean countsPlanning) {
     ClusterCostModel model = telemetry.getCostModel();
     var ownerWaits =
         new OwnerWaits(
@@ -281,7 +361,9 @@ public final class AdmissionController {
         .forEach(each ->
             ownerSeconds.merge(each.resource(), ownerWaits.predictSeconds(each), Math::max));
     Map<Resource, QueryQueue.Delay> delays =
-        demand.charges().isEmpty() ? Map.of() : queue.predictDelays(user, demand, countsPlanning);
+        demand.charges().isEmpty()
+            ? Map.of()
+            : queue.predictDelays(user, demand, _ -> countsPlanning);
     List<Wait> waits = new ArrayList<>();
     ownerSeconds.forEach((resource, seconds) -> {
       QueryQueue.Delay delay = delays.getOrDefault(resource, new QueryQueue.Delay(0, 0));
@@ -318,19 +400,24 @@ public final class AdmissionController {
     return new Reservation.Waits(startSeconds, linkSeconds);
   }
 
-  /** Returns the longest wait above {@code limitFactor} times its resource's limit. */
-  private Optional<Wait> findExcessiveWait(List<Wait> waits, double limitFactor) {
+  /** Returns the longest wait above its resource's limit. */
+  private Optional<Wait> findExcessiveWait(List<Wait> waits, Limit limit) {
     double maxQueueSeconds = getMaxQueueSeconds();
     if (DelayController.isUnlimited(maxQueueSeconds)) {
       return Optional.empty();
     }
     return waits.stream()
-        .filter(wait ->
-            wait.seconds()
-                > Math.min(
-                    maxQueueSeconds,
-                    limitFactor * getController(wait.resource()).getLimitSeconds(maxQueueSeconds)))
+        .filter(wait -> wait.seconds() > getLimitSeconds(wait.resource(), limit, maxQueueSeconds))
         .max(Comparator.comparingDouble(Wait::seconds));
+  }
+
+  private double getLimitSeconds(Resource resource, Limit limit, double maxQueueSeconds) {
+    double seconds = getController(resource).getLimitSeconds(maxQueueSeconds);
+    return switch (limit) {
+      case NORMAL -> seconds;
+      case PREADMITTED -> Math.min(maxQueueSeconds, PREADMITTED_LIMIT_FACTOR * seconds);
+      case LATE -> LATE_LIMIT_FACTOR * maxQueueSeconds;
+    };
   }
 
   private void refuseIfOverloaded(Optional<Wait> excessiveWait) {

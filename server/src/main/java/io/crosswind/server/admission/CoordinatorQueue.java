@@ -45,11 +45,6 @@ final class CoordinatorQueue {
   /** One pause of the process must not look like a lasting run queue. */
   private static final double MAX_SAMPLE_SECONDS = 0.1;
 
-  /** A query is counted once for its analysis and once for its planning. */
-  private static final int PREPARATIONS_PER_QUERY = 2;
-
-  private static final double RATE_GAIN = 1.0 / 32;
-
   private final QueryCounts queryCounts;
   private final BooleanSupplier isCpuSaturated;
   private final DelayController controller;
@@ -58,8 +53,13 @@ final class CoordinatorQueue {
   private final AtomicBoolean isSampling = new AtomicBoolean();
   private final LongSupplier nanoClock;
 
-  /** The recent wait for each query that was ahead; 0 while there is no queue. */
-  private double measuredQuerySeconds;
+  private final PreparationRate analysisRate =
+      new PreparationRate(MIN_QUERY_COUNT, 1 / QUERIES_PER_SECOND);
+  private final PreparationRate planningRate =
+      new PreparationRate(MIN_QUERY_COUNT, 1 / QUERIES_PER_SECOND);
+
+  /** The queries that were running before the current queue formed, and may wait for sources. */
+  private volatile int earlierRunningCount;
 
   /** The recent scheduling delay over its target; 0 unless an overload is being sampled. */
   private volatile double meanDelayRatio;
@@ -72,18 +72,31 @@ final class CoordinatorQueue {
     controller = new DelayController(nanoClock);
   }
 
-  /** Counts a query while it is analyzed or planned. */
-  <T> T runPreparation(String user, Supplier<T> preparation) {
-    preparingUsers.add(user);
-    int queueLength = preparingCount.incrementAndGet();
-    long startNanos = nanoClock.getAsLong();
+  <T> T runAnalysis(String user, Supplier<T> analysis) {
+    return runPreparation(user, analysisRate, analysis);
+  }
+
+  <T> T runPlanning(String user, Supplier<T> planning) {
+    return runPreparation(user, planningRate, planning);
+  }
+
+  /** Counts a query that waits for others before its planning. */
+  <T> T runWait(String user, Supplier<T> wait) {
+    addPreparation(user);
     try {
-      return preparation.get();
+      return wait.get();
     } finally {
-      preparingCount.decrementAndGet();
-      preparingUsers.remove(user);
-      recordPreparation(queueLength, (double) (nanoClock.getAsLong() - startNanos) / 1e9);
+      removePreparation(user);
     }
+  }
+
+  /**
+   * While planning has a queue, queries start as fast as this node's cores allow, and Little's law
+   * gives the time for which each runs. Returns 0 without a queue.
+   */
+  double predictExecutionSeconds() {
+    return planningRate.getQueuedIntervalSeconds()
+        * Math.max(0, queryCounts.getRunningQueryCount() - earlierRunningCount);
   }
 
   int countQueries() {
@@ -117,17 +130,35 @@ final class CoordinatorQueue {
     return false;
   }
 
-  private synchronized void recordPreparation(int queueLength, double seconds) {
-    if (queueLength >= MIN_QUERY_COUNT) {
-      measuredQuerySeconds +=
-          RATE_GAIN * (PREPARATIONS_PER_QUERY * seconds / queueLength - measuredQuerySeconds);
-    } else if (preparingCount.get() == 0 && !controller.isOverloaded()) {
-      measuredQuerySeconds = 0;
+  private <T> T runPreparation(String user, PreparationRate rate, Supplier<T> preparation) {
+    addPreparation(user);
+    rate.recordArrival(nanoClock.getAsLong());
+    try {
+      return preparation.get();
+    } finally {
+      rate.recordDeparture(nanoClock.getAsLong());
+      removePreparation(user);
     }
   }
 
-  private synchronized double getQuerySeconds() {
-    return Math.max(measuredQuerySeconds, 1 / QUERIES_PER_SECOND);
+  private void addPreparation(String user) {
+    preparingUsers.add(user);
+    if (preparingCount.getAndIncrement() == 0) {
+      earlierRunningCount = queryCounts.getRunningQueryCount();
+    }
+  }
+
+  private void removePreparation(String user) {
+    preparingUsers.remove(user);
+    if (preparingCount.decrementAndGet() == 0 && !controller.isOverloaded()) {
+      analysisRate.reset();
+      planningRate.reset();
+    }
+  }
+
+  /** The slower step decides the rate of both. */
+  private double getQuerySeconds() {
+    return Math.max(analysisRate.getIntervalSeconds(), planningRate.getIntervalSeconds());
   }
 
   private void sampleDuringOverload() {

@@ -1,13 +1,18 @@
 package io.crosswind.server.admission;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.LoadState;
+import io.crosswind.planner.plan.Operation;
+import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What one query needs from all resources.
@@ -30,6 +35,9 @@ record QueryDemand(List<Demand> demands, Map<Resource, Charge> charges, double l
 
   /** On the idle resource. */
   private static final double MAX_CHEAP_SECONDS = 0.025;
+
+  /** What a statement adds to a merged one. See journal/source-merged-scans.md. */
+  private static final double MERGED_WORK_FRACTION = 0.2;
 
   private static final double MIN_SLOW_SERVER_SECONDS = 1.5;
   private static final double MIN_CONTENDED_SLOWDOWN = 1.5;
@@ -88,6 +96,42 @@ record QueryDemand(List<Demand> demands, Map<Resource, Charge> charges, double l
       charges.put(sum.resource(), new Charge(Math.min(sum.amount(), maxAmount), unitsPerSecond));
     }
     return new QueryDemand(demands, charges, serverSeconds + linkSeconds + nodeSeconds);
+  }
+
+  /**
+   * Returns the demand of one more such query in a burst, whose keyed scans, and statements that
+   * {@code previousDemands} had too, a gateway merges.
+   */
+  QueryDemand discountMergedStatements(Plan plan, List<Demand> previousDemands) {
+    Set<Long> previousIds = previousDemands.stream().map(Demand::stageId).collect(toSet());
+    Set<Long> mergedIds =
+        plan.stages().stream()
+            .filter(stage ->
+                stage.operation() instanceof Operation.SourceSql sql
+                    && (sql.keyedScan() != null
+                        || (sql.isRepeatable() && previousIds.contains(stage.id()))))
+            .map(Stage::id)
+            .collect(toSet());
+    Map<Resource, Double> amounts = new HashMap<>();
+    for (Demand demand : demands) {
+      if (demand.resource().isServer()) {
+        double fraction = mergedIds.contains(demand.stageId()) ? MERGED_WORK_FRACTION : 1;
+        amounts.merge(demand.resource(), fraction * demand.amount(), Double::sum);
+      }
+    }
+    Map<Resource, Charge> discounted = new HashMap<>(charges);
+    discounted.replaceAll((resource, charge) ->
+        new Charge(
+            Math.min(charge.amount(), amounts.getOrDefault(resource, charge.amount())),
+            charge.unitsPerSecond()));
+    return new QueryDemand(demands, discounted, latencySeconds);
+  }
+
+  double sumSiteSeconds() {
+    return demands.stream()
+        .filter(demand -> demand.link() == null)
+        .mapToDouble(Demand::amount)
+        .sum();
   }
 
   /** Returns whether the query is too small to delay others, so that it never waits to start. */

@@ -150,7 +150,7 @@ final class QueryQueue {
     demand
         .charges()
         .forEach(
-            (resource, charge) -> getQueue(resource).setPlanningAmount(ticket, charge.amount()));
+            (resource, charge) -> getQueue(resource).addPlanningQueries(user, 1, charge.amount()));
     return ticket;
   }
 
@@ -259,15 +259,14 @@ final class QueryQueue {
         }
       }
       queues.forEach((resource, queue) -> {
+        queue.setRemoteEntries(entriesByResource.get(resource));
+        double queuedAmount = 0;
         if (!resource.isServer()) {
-          queue.setRemoteEntries(entriesByResource.get(resource));
           queue.advanceClock(nowNanos, blockedQueues.contains(queue));
-          queue
-              .createReportEntry(
-                  resource,
-                  waitingTickets.stream().mapToDouble(each -> getAmount(each, resource)).sum())
-              .ifPresent(entries::add);
+          queuedAmount =
+              waitingTickets.stream().mapToDouble(each -> getAmount(each, resource)).sum();
         }
+        queue.createReportEntry(resource, queuedAmount).ifPresent(entries::add);
       });
       hasSaturatedNode = detectSaturatedNode();
     });
@@ -337,11 +336,16 @@ final class QueryQueue {
   private void endTicket(Ticket ticket, boolean isProgress) {
     if (ticket.state == Ticket.State.WAITING) {
       waitingTickets.remove(ticket);
+    } else if (ticket.state == Ticket.State.PLANNING) {
+      ticket
+          .demand
+          .charges()
+          .forEach((resource, charge) ->
+              getQueue(resource).addPlanningQueries(ticket.user, -1, charge.amount()));
     }
     ticket.state = Ticket.State.ENDED;
     ticketsByUser.remove(ticket.user, ticket);
     for (Resource resource : ticket.demand.charges().keySet()) {
-      getQueue(resource).setPlanningAmount(ticket, 0);
       getQueue(resource).setStartedAmount(ticket, 0, isProgress);
     }
   }

@@ -9,8 +9,9 @@ record QueueReport(
   static final QueueReport EMPTY = new QueueReport(List.of(), SiteStalls.NONE, Map.of());
 
   /**
-   * The sender's queries at one node or link, in the units of {@link Demand#amount}.
+   * The sender's queries at one resource, in the units of {@link Demand#amount}.
    *
+   * @param waitingAmount the work of the queries that wait for their plans or their start
    * @param utilization the fraction of the resource that its started queries would use
    */
   record Entry(

@@ -56,7 +56,8 @@ public final class Reservation implements AutoCloseable {
   static QueryDemand createDemand(Plan plan, boolean isStored, Services services) {
     ClusterCostModel model = services.telemetry().getCostModel();
     List<Demand> demands = Demand.listDemands(plan, model);
-    demands.addAll(Demand.listDeliveryDemands(Demand.estimateResultByteCount(plan), isStored, model));
+    demands.addAll(
+        Demand.listDeliveryDemands(Demand.estimateResultByteCount(plan), isStored, model));
     return QueryDemand.create(demands, model, services.maxQueueSeconds().getAsDouble());
   }
 

@@ -37,8 +37,11 @@ final class WorkQueue {
   /** Less work delays no query of another coordinator. */
   private static final double MIN_REPORTED_SECONDS = 0.25;
 
+  /** The charges of one user's queries that are being planned. */
+  private record PlanningSum(int queryCount, double amount) {}
+
   private final boolean isNode;
-  private final Map<Ticket, Double> planningAmounts = new HashMap<>();
+  private final Map<String, PlanningSum> planningSumsByUser = new HashMap<>();
   private final Map<Ticket, Double> startedAmounts = new HashMap<>();
   private List<QueueReport.Entry> remoteEntries = List.of();
 
@@ -70,8 +73,15 @@ final class WorkQueue {
     remoteEntries = entries;
   }
 
-  void setPlanningAmount(Ticket ticket, double amount) {
-    setAmount(planningAmounts, ticket, amount);
+  /** Adds {@code queryCount} queries of {@code amount} each; a negative count removes them. */
+  void addPlanningQueries(String user, int queryCount, double amount) {
+    planningSumsByUser.merge(
+        user,
+        new PlanningSum(queryCount, queryCount * amount),
+        (old, added) ->
+            old.queryCount() + queryCount == 0
+                ? null
+                : new PlanningSum(old.queryCount() + queryCount, old.amount() + added.amount()));
   }
 
   /** If {@code isProgress}, a decrease counts as finished work. */
@@ -148,11 +158,13 @@ final class WorkQueue {
 
   /** Returns the work that is planned before a new query of {@code user}. Users take turns. */
   double sumPlanningAmount(String user, double amount) {
-    Map<String, Double> amountsByUser = new HashMap<>();
-    planningAmounts.forEach((ticket, planned) ->
-        amountsByUser.merge(ticket.user, Math.min(planned, amount), Double::sum));
-    double turnAmount = amountsByUser.getOrDefault(user, 0.0) + amount;
-    return amountsByUser.values().stream().mapToDouble(sum -> Math.min(sum, turnAmount)).sum();
+    PlanningSum own = planningSumsByUser.getOrDefault(user, new PlanningSum(0, 0));
+    double turnAmount = Math.min(own.amount(), own.queryCount() * amount) + amount;
+    double totalAmount = 0;
+    for (PlanningSum sum : planningSumsByUser.values()) {
+      totalAmount += Math.min(turnAmount, Math.min(sum.amount(), sum.queryCount() * amount));
+    }
+    return totalAmount;
   }
 
   UserShare getUserShare(String user) {
@@ -171,8 +183,11 @@ final class WorkQueue {
   /** The started work at this resource, as one user competes with it. */
   record UserShare(Backlog ownBacklog, int otherUserCount) {}
 
-  Optional<QueueReport.Entry> createReportEntry(Resource resource, double waitingAmount) {
-    double startedAmount = sumStartedAmount(Double.POSITIVE_INFINITY);
+  Optional<QueueReport.Entry> createReportEntry(Resource resource, double queuedAmount) {
+    // A server's gateway publishes the started work.
+    double startedAmount = resource.isServer() ? 0 : sumStartedAmount(Double.POSITIVE_INFINITY);
+    double waitingAmount =
+        queuedAmount + planningSumsByUser.values().stream().mapToDouble(PlanningSum::amount).sum();
     return startedAmount + waitingAmount < MIN_REPORTED_SECONDS * estimateRate()
         ? Optional.empty()
         : Optional.of(

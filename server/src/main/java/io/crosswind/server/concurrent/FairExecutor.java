@@ -10,6 +10,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -62,24 +63,52 @@ public final class FairExecutor {
       long statementTimeoutMillis,
       CancellationToken cancellation,
       Supplier<T> task) {
-    if (statementTimeoutMillis > 0) {
-      return cancellation.runWithStatementTimeout(
-          statementTimeoutMillis, token -> runTask(user, maxQueueMillis, 0, token, task));
-    }
+    return cancellation.runWithStatementTimeout(
+        statementTimeoutMillis,
+        token -> runInTurn(user, maxQueueMillis, /* isPaced= */ false, token, task));
+  }
+
+  /**
+   * Like {@link #runTask}, but the calling thread starts the task once it has a permit. A virtual
+   * thread does so only after the runnable ones, so paced tasks slow down on a saturated node.
+   */
+  public <T> T runPacedTask(
+      String user,
+      long maxQueueMillis,
+      long statementTimeoutMillis,
+      CancellationToken cancellation,
+      Supplier<T> task) {
+    return cancellation.runWithStatementTimeout(
+        statementTimeoutMillis,
+        token -> runInTurn(user, maxQueueMillis, /* isPaced= */ true, token, task));
+  }
+
+  private <T> T runInTurn(
+      String user,
+      long maxQueueMillis,
+      boolean isPaced,
+      CancellationToken cancellation,
+      Supplier<T> task) {
     long timeoutMillis = Math.max(MIN_QUEUE_TIMEOUT.toMillis(), maxQueueMillis);
-    FairSemaphore.Permit permit =
-        permits.acquirePermit(user, timeoutMillis, activity, cancellation);
     var result = new CompletableFuture<T>();
     var exhaustsHeap = new AtomicReference<BooleanSupplier>(() -> false);
     // Unlike Thread.interrupt, cancelling a FutureTask cannot reach the thread's next task.
     var interruptible = new FutureTask<>(() -> completeResult(result, task), true);
-    threads.execute(() -> {
-      try (permit) {
-        exhaustsHeap.set(heapGuard.watchCurrentThread());
-        interruptible.run();
-      }
-    });
+    Consumer<FairSemaphore.Permit> start =
+        permit ->
+            threads.execute(() -> {
+              try (permit) {
+                exhaustsHeap.set(heapGuard.watchCurrentThread());
+                interruptible.run();
+              }
+            });
     try {
+      FairSemaphore.Permit granted =
+          permits.acquirePermit(
+              user, timeoutMillis, activity, cancellation, isPaced ? _ -> {} : start);
+      if (isPaced) {
+        start.accept(granted);
+      }
       long startNanos = System.nanoTime();
       while (!cancellation.await(
           Timeouts.completeOnTimeout(result.handle((_, _) -> true), false, CHECK_INTERVAL))) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Permits that users share. A free permit goes to the waiting user who holds the fewest, and some
@@ -68,14 +69,7 @@ public final class FairSemaphore {
 
   /** Waits for a permit, or throws the reason of {@code cancellation}. */
   public Permit acquirePermit(String user, CancellationToken cancellation) {
-    Permit permit = requestPermit(user);
-    try {
-      cancellation.await(permit.grant);
-      return permit;
-    } catch (QueryException failure) {
-      permit.close();
-      throw failure;
-    }
+    return awaitPermit(requestPermit(user), cancellation);
   }
 
   /**
@@ -84,6 +78,16 @@ public final class FairSemaphore {
    */
   public Permit acquirePermit(
       String user, long timeoutMillis, String resource, CancellationToken cancellation) {
+    return acquirePermit(user, timeoutMillis, resource, cancellation, _ -> {});
+  }
+
+  /** The granting thread also calls {@code onGrant}, which must not block. */
+  Permit acquirePermit(
+      String user,
+      long timeoutMillis,
+      String resource,
+      CancellationToken cancellation,
+      Consumer<Permit> onGrant) {
     return cancellation.runWithTimeout(
         timeoutMillis,
         () ->
@@ -92,7 +96,21 @@ public final class FairSemaphore {
                 "the node is overloaded: the request waited %d ms for %s"
                     .formatted(timeoutMillis, resource),
                 timeoutMillis),
-        token -> acquirePermit(user, token));
+        token -> {
+          Permit permit = requestPermit(user);
+          var _ = permit.grant.thenRun(() -> onGrant.accept(permit));
+          return awaitPermit(permit, token);
+        });
+  }
+
+  private static Permit awaitPermit(Permit permit, CancellationToken cancellation) {
+    try {
+      cancellation.await(permit.grant);
+      return permit;
+    } catch (QueryException failure) {
+      permit.close();
+      throw failure;
+    }
   }
 
   /** Returns whether a further permit is available to any user at once. */

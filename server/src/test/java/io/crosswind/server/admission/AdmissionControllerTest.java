@@ -3,6 +3,8 @@ package io.crosswind.server.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.within;
 
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.DiskState;
@@ -13,6 +15,7 @@ import io.crosswind.planner.cost.StorageState;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.plan.Input;
+import io.crosswind.planner.plan.KeyedScan;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.PageReads;
 import io.crosswind.planner.plan.Plan;
@@ -31,8 +34,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -232,6 +237,127 @@ class AdmissionControllerTest {
     admission.preadmitQuery("bob", 1).close();
     planning.forEach(AdmissionController.Preadmission::close);
     assertThatNoException().isThrownBy(() -> admission.preadmitQuery("ann", 1));
+  }
+
+  @Test
+  void refusesBeforePlanningIfTheQueriesBeingPlannedFillAServer() {
+    recordPlans(createPlan(ORDERS, 0.25, 100));
+
+    assertThat(countPreadmissions()).isBetween(40, 42);
+  }
+
+  @Test
+  void countsAFifthOfEachStatementThatAGatewayMerges() {
+    var keyedScan = new KeyedScan("", "", List.of(), List.of("1"), 0, 0.001, null);
+    Operation operation = new Operation.SourceSql("", List.of()).withKeyedScan(keyedScan);
+    recordPlans(createPlan(ORDERS, operation, new WorkEstimate.Work(10, 100, 0.25)));
+
+    assertThat(countPreadmissions()).isBetween(200, 202);
+  }
+
+  @Test
+  void countsTheQueriesThatOtherCoordinatorsArePlanning() {
+    recordPlans(createPlan(ORDERS, 0.25, 100));
+    List<AdmissionController.Preadmission> planning =
+        Stream.generate(() -> admission.preadmitQuery("ann", 1)).limit(30).toList();
+    admission.applyReport("eu", admission.pollQueues());
+    planning.forEach(AdmissionController.Preadmission::close);
+    var _ = admission.pollQueues();
+
+    assertThat(countPreadmissions()).isBetween(20, 22);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 60, false", "1000, 60, true", "1000, 130, false"})
+  void refusesAnAdmittedQueryLateOnlyBeyondThreeTimesTheLimit(
+      long planningMillis, int queryCount, boolean isAdmitted) {
+    Plan plan = createPlan(ORDERS, 0.25, 100);
+    recordPlans(plan);
+    var preadmission = admission.preadmitQuery("ann", 1);
+    for (int index = 0; index < queryCount; index++) {
+      reservations.add(admission.reserveQuery("ann", plan));
+    }
+    nowNanos.addAndGet(Duration.ofMillis(planningMillis).toNanos());
+
+    Throwable refusal =
+        catchThrowable(() -> preadmission.admitPlan(plan, Double.POSITIVE_INFINITY, false, true));
+
+    assertThat(refusal == null).isEqualTo(isAdmitted);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "3, false"})
+  void judgesAnAdmittedQueryAgainOnceAllPlansOfItsShapeAreMuchLarger(
+      int largePlanCount, boolean isAdmitted) {
+    Plan largePlan = createPlan(ORDERS, 0.25, 100);
+    recordPlans(createPlan(ORDERS, 0.01, 100));
+    var preadmission = admission.preadmitQuery("ann", 1);
+    admitTypicalPlans(largePlan, largePlanCount);
+    for (int index = 0; index < 60; index++) {
+      reservations.add(admission.reserveQuery("ann", largePlan));
+    }
+    nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
+
+    Throwable refusal =
+        catchThrowable(
+            () -> preadmission.admitPlan(largePlan, Double.POSITIVE_INFINITY, false, true));
+
+    assertThat(refusal == null).isEqualTo(isAdmitted);
+  }
+
+  @Test
+  void firstPlanOfAShapeAdmitsTheQueriesThatAwaitIt() {
+    var first = admission.preadmitQuery("ann", 1);
+    CompletableFuture<Boolean> firstPlan =
+        admission.preadmitQuery("bob", 1).findPendingPlan().orElseThrow();
+    assertThat(first.isAdmitted()).isFalse();
+    assertThat(firstPlan).isNotDone();
+
+    var _ = first.admitPlan(createPlan(ORDERS, 0.25, 100), 1, false, /* isTypical= */ true);
+
+    assertThat(firstPlan).isDone();
+    assertThat(admission.preadmitQuery("bob", 1).isAdmitted()).isTrue();
+  }
+
+  @Test
+  void queriesThatTooFewPlansWouldRefuseAwaitOneFurtherPlan() {
+    Plan plan = createPlan(ORDERS, 0.25, 100);
+    admitTypicalPlans(plan, 1);
+    for (int index = 0; index < 50; index++) {
+      reservations.add(admission.reserveQuery("ann", plan));
+    }
+
+    assertThat(admission.preadmitQuery("ann", 1).findPendingPlan()).isEmpty();
+    assertThat(admission.preadmitQuery("ann", 1).findPendingPlan()).isPresent();
+  }
+
+  @Test
+  void predictsTheExecutionTimeFromTheRateOfAPlanningQueue() {
+    Plan plan = createPlan(ORDERS, 0, 100);
+    reservations.add(admission.reserveQuery("bob", plan));
+
+    double seconds =
+        runInPlanningQueue(
+            20,
+            () -> {
+              IntStream.range(0, 50)
+                  .forEach(_ -> reservations.add(admission.reserveQuery("ann", plan)));
+              return admission.predictMinExecutionSeconds();
+            });
+
+    assertThat(seconds).isCloseTo(50 / CoordinatorQueue.QUERIES_PER_SECOND, within(1e-9));
+    assertThat(admission.predictMinExecutionSeconds()).isZero();
+  }
+
+  @Test
+  void failedFirstPlanReleasesTheQueriesThatAwaitIt() {
+    var first = admission.preadmitQuery("ann", 1);
+    CompletableFuture<Boolean> firstPlan =
+        admission.preadmitQuery("bob", 1).findPendingPlan().orElseThrow();
+
+    first.close();
+
+    assertThat(firstPlan).isDone();
   }
 
   @Test
@@ -550,6 +676,26 @@ class AdmissionControllerTest {
         .admitPlan(plan, Double.POSITIVE_INFINITY, /* isStored= */ true, false);
   }
 
+  /** Gives the shape its history, and leaves no query. */
+  private void recordPlans(Plan plan) {
+    admitTypicalPlans(plan, ShapeDemands.PLAN_COUNT);
+    reservations.forEach(Reservation::close);
+  }
+
+  private double runInPlanningQueue(int queryCount, DoubleSupplier action) {
+    return queryCount == 0
+        ? action.getAsDouble()
+        : admission.runPlanning("ann", () -> runInPlanningQueue(queryCount - 1, action));
+  }
+
+  private int countPreadmissions() {
+    int count = 0;
+    while (count < 1000 && catchThrowable(() -> admission.preadmitQuery("ann", 1)) == null) {
+      count++;
+    }
+    return count;
+  }
+
   private void admitTypicalPlans(Plan plan, int count) {
     for (int index = 0; index < count; index++) {
       try (var preadmission = admission.preadmitQuery("ann", 1)) {
@@ -582,13 +728,11 @@ class AdmissionControllerTest {
   }
 
   private static Plan createPlan(Site site, WorkEstimate.Work work) {
-    Stage stage =
-        Stage.create(
-            site,
-            new Operation.SourceSql("", List.of()),
-            List.of(),
-            1,
-            new WorkEstimate(1, work, 0.7));
+    return createPlan(site, new Operation.SourceSql("", List.of()), work);
+  }
+
+  private static Plan createPlan(Site site, Operation operation, WorkEstimate.Work work) {
+    Stage stage = Stage.create(site, operation, List.of(), 1, new WorkEstimate(1, work, 0.7));
     return new Plan(
         List.of(stage),
         new Input(

@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 public final class Coordinator implements QueryService, AutoCloseable {
   private static final long UNAVAILABLE_RETRY_MILLIS = 1_000;
 
+  private static final long PENDING_PLAN_TIMEOUT_MILLIS = 2_000;
+
   private static final Duration MAX_WARM_UP_DELAY = Duration.ofMinutes(2);
 
   /** Multi-host clients return to a restarted node as soon as it listens, before it has joined. */
@@ -259,7 +261,11 @@ public final class Coordinator implements QueryService, AutoCloseable {
       CancellationToken cancellation) {
     QueryWork work =
         groups.assignWork(
-            request, now, isStored, cancellation, () -> admitWork(request, now, isStored, cancellation));
+            request,
+            now,
+            isStored,
+            cancellation,
+            () -> admitWork(request, now, isStored, cancellation));
     try {
       var space = PauseReservation.reserveSpace(work, isStored, services.worker());
       try {
@@ -280,24 +286,32 @@ public final class Coordinator implements QueryService, AutoCloseable {
   private QueryGroup.Work admitWork(
       QueryRequest request, Instant now, boolean isStored, CancellationToken cancellation) {
     long shape = hashShape(request);
+    PartitionSelection selection = PartitionSelection.create(request);
+    boolean mayDefer = !request.options().isPlanForced();
     SlowStart.Permit permit = null;
-    try {
-      try (var preadmission = preadmitQuery(request, shape)) {
-        PlannedQuery query = planSubmission(request, now, cancellation);
-        if (!request.options().isPlanForced()) {
+    try (var preadmission = preadmitQuery(request, selection.extendShape(shape), cancellation)) {
+      if (mayDefer && preadmission.isAdmitted()) {
+        permit = slowStart.requestPermitBehindQueue(shape).orElse(null);
+      }
+      if (permit == null) {
+        PlannedQuery query = planSubmission(request, now, preadmission, cancellation);
+        if (mayDefer) {
           permit = slowStart.requestPermit(query.plan(), () -> shape).orElse(null);
         }
         if (permit == null || permit.getGrant().isDone()) {
-          return admitPlan(preadmission, query, isStored, permit);
+          return admitPlan(preadmission, query, selection, isStored, permit);
         }
+        admitUnmeasuredPlan(preadmission, query, selection, isStored);
       }
       awaitPermit(permit, request, cancellation);
       checkAvailability(request, isStored);
       permit.endSlowStartIfWaiting();
-      try (var preadmission = preadmitQuery(request, shape)) {
-        return admitPlan(
-            preadmission, planSubmission(request, now, cancellation), isStored, permit);
-      }
+      return admitPlan(
+          preadmission,
+          planSubmission(request, now, preadmission, cancellation),
+          selection,
+          isStored,
+          permit);
     } catch (RuntimeException | Error failure) {
       if (permit != null) {
         permit.release(/* hasSucceeded= */ false);
@@ -315,9 +329,42 @@ public final class Coordinator implements QueryService, AutoCloseable {
     }
   }
 
-  private AdmissionController.Preadmission preadmitQuery(QueryRequest request, long shape) {
+  /** The first plans of a shape decide on the rest of its burst, which waits for them. */
+  private AdmissionController.Preadmission preadmitQuery(
+      QueryRequest request, long shape, CancellationToken cancellation) {
+    AdmissionController admission = services.admission();
+    boolean mayWait = true;
+    while (true) {
+      AdmissionController.Preadmission preadmission;
+      try {
+        preadmission = admission.preadmitQuery(request.user(), shape, request.receivedNanos());
+      } catch (QueryException failure) {
+        throw countRefusal(failure);
+      }
+      Optional<CompletableFuture<Boolean>> pendingPlan = preadmission.findPendingPlan();
+      if (pendingPlan.isEmpty() || !mayWait) {
+        return preadmission;
+      }
+      mayWait =
+          admission.runWait(
+              request.user(),
+              () ->
+                  awaitUntilAge(
+                      pendingPlan.get(), PENDING_PLAN_TIMEOUT_MILLIS, request, cancellation));
+    }
+  }
+
+  private static void admitUnmeasuredPlan(
+      AdmissionController.Preadmission preadmission,
+      PlannedQuery query,
+      PartitionSelection selection,
+      boolean isStored) {
     try {
-      return services.admission().preadmitQuery(request.user(), shape);
+      preadmission.admitUnmeasuredPlan(
+          query.plan(),
+          query.prediction().seconds(),
+          isStored,
+          selection.explainsPlan(query.plan()));
     } catch (QueryException failure) {
       throw countRefusal(failure);
     }
@@ -326,37 +373,54 @@ public final class Coordinator implements QueryService, AutoCloseable {
   private QueryGroup.Work admitPlan(
       AdmissionController.Preadmission preadmission,
       PlannedQuery query,
+      PartitionSelection selection,
       boolean isStored,
       SlowStart.@Nullable Permit permit) {
     checkEstimate(query, isStored);
     try {
       Reservation reservation =
           preadmission.admitPlan(
-              query.plan(), query.prediction().seconds(), isStored, query.readsAllPartitions());
+              query.plan(),
+              query.prediction().seconds(),
+              isStored,
+              selection.explainsPlan(query.plan()));
       return new QueryGroup.Work(query, reservation, AdoptableStages.NONE, 0, permit);
     } catch (QueryException failure) {
       throw countRefusal(failure);
     }
   }
 
-  /** Waits for at most half of {@code max_queue_ms}, and not beyond the query's timeout. */
+  /** Waits for at most half of {@code max_queue_ms}. */
   private void awaitPermit(
       SlowStart.Permit permit, QueryRequest request, CancellationToken cancellation) {
-    long timeoutMillis =
+    long ageMillis =
         Math.min(SlowStart.MAX_WAIT_MILLIS, services.config().get().limits().maxQueueMs() / 2);
-    if (request.timeoutMillis() > 0) {
-      timeoutMillis = Math.min(timeoutMillis, request.timeoutMillis());
-    }
-    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.receivedNanos());
     services.telemetry().addDeferredQueries(1);
     try {
-      cancellation.await(
-          permit
-              .getGrant()
-              .completeOnTimeout(false, timeoutMillis - elapsedMillis, TimeUnit.MILLISECONDS));
+      var _ =
+          services
+              .admission()
+              .runWait(
+                  request.user(),
+                  () -> awaitUntilAge(permit.getGrant(), ageMillis, request, cancellation));
     } finally {
       services.telemetry().addDeferredQueries(-1);
     }
+  }
+
+  /**
+   * Returns false if {@code request} reaches {@code ageMillis} or its timeout before the signal.
+   */
+  private static boolean awaitUntilAge(
+      CompletableFuture<Boolean> signal,
+      long ageMillis,
+      QueryRequest request,
+      CancellationToken cancellation) {
+    long timeoutMillis =
+        request.timeoutMillis() > 0 ? Math.min(ageMillis, request.timeoutMillis()) : ageMillis;
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - request.receivedNanos());
+    return cancellation.await(
+        signal.completeOnTimeout(false, timeoutMillis - elapsedMillis, TimeUnit.MILLISECONDS));
   }
 
   /** A SQL client cannot move a statement that it sent before a shutdown to another node. */
@@ -378,14 +442,20 @@ public final class Coordinator implements QueryService, AutoCloseable {
   }
 
   private PlannedQuery planSubmission(
-      QueryRequest request, Instant now, CancellationToken cancellation) {
+      QueryRequest request,
+      Instant now,
+      AdmissionController.Preadmission preadmission,
+      CancellationToken cancellation) {
     try {
       return PlannedQuery.planWhenReachable(() ->
           services
               .admission()
               .runPlanning(
                   request.user(),
-                  () -> PlannedQuery.planQuery(request, now, services, cancellation)));
+                  () ->
+                      preadmission.isAdmitted()
+                          ? PlannedQuery.planAdmittedQuery(request, now, services, cancellation)
+                          : PlannedQuery.planQuery(request, now, services, cancellation)));
     } catch (QueryException failure) {
       throw countRefusal(failure);
     }
@@ -550,15 +620,18 @@ public final class Coordinator implements QueryService, AutoCloseable {
     return switch (work) {
       case GroupMember member ->
           estimateQuery(
-              member.getQuery(),
-              isStored,
-              member.getLinkWaitSeconds(),
-              member.getStartDelaySeconds());
+                  member.getQuery(),
+                  isStored,
+                  member.getLinkWaitSeconds(),
+                  member.getStartDelaySeconds())
+              .withMinRemainder(services.admission().predictMinExecutionSeconds());
       case CacheHit hit ->
           services
               .telemetry()
               .estimateQuery(
-                  DeliveryTime.predictCacheHit(hit, isStored, services), (System.nanoTime() - hit.request().receivedNanos()) / 1e9, isStored);
+                  DeliveryTime.predictCacheHit(hit, isStored, services),
+                  (System.nanoTime() - hit.request().receivedNanos()) / 1e9,
+                  isStored);
     };
   }
 

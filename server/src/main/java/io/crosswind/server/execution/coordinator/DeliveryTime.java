@@ -38,7 +38,8 @@ final class DeliveryTime {
     double seconds =
         isStored
             ? hit.reservation().getLinkWaitSeconds()
-                + predictCopySeconds((double) hit.entry().countTextBytes(), services.telemetry().getCostModel())
+                + predictCopySeconds(
+                    (double) hit.entry().countTextBytes(), services.telemetry().getCostModel())
             : 0;
     return new Prediction(seconds, seconds, 0, 0, Map.of());
   }

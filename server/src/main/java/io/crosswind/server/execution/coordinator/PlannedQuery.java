@@ -14,8 +14,6 @@ import io.crosswind.planner.error.UnreachableSource;
 import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.PassDivider;
 import io.crosswind.planner.plan.Plan;
-import io.crosswind.planner.plan.Site;
-import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.request.PlannerOptions;
 import io.crosswind.planner.request.PlanningRequest;
 import io.crosswind.planner.schema.QueryClock;
@@ -30,11 +28,9 @@ import io.crosswind.server.query.ResultColumn;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -86,6 +82,19 @@ record PlannedQuery(
     return PlanningGate.runSearch(
         request.origin(),
         services.config().get().limits().maxQueueMs(),
+        cancellation,
+        () -> planExpectedPasses(request, now, services));
+  }
+
+  /** Plans a query that admission has accepted by the earlier plans of its shape. */
+  static PlannedQuery planAdmittedQuery(
+      QueryRequest request,
+      Instant now,
+      CoordinatorServices services,
+      CancellationToken cancellation) {
+    return PlanningGate.runAdmittedSearch(
+        request.origin(),
+        services.config().get().limits(),
         cancellation,
         () -> planExpectedPasses(request, now, services));
   }
@@ -288,24 +297,6 @@ record PlannedQuery(
 
   private static double getAgeSeconds(QueryRequest request) {
     return (System.nanoTime() - request.receivedNanos()) / 1e9;
-  }
-
-  /**
-   * Returns whether the plan skips no source's partition, so that no constant chose its sources.
-   */
-  boolean readsAllPartitions() {
-    Set<String> sources = new HashSet<>();
-    for (Stage stage : plan.stages()) {
-      if (stage.site() instanceof Site.Server server) {
-        sources.add(server.source());
-      }
-    }
-    AnalyzedQuery query = request.query();
-    return query.tables().stream()
-        .map(query.catalog().tables()::get)
-        .filter(table -> table != null && table.partitions().size() > 1)
-        .flatMap(table -> table.partitions().stream())
-        .allMatch(partition -> sources.contains(partition.table().source()));
   }
 
   /** Returns whether the coordinator may leave the first plan when nothing has failed. */

@@ -2,6 +2,7 @@ package io.crosswind.server.execution.coordinator;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.estimation.TokenBucket;
+import io.crosswind.server.admission.AdmissionController;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.FairExecutor;
 import io.crosswind.server.concurrent.FairSemaphore;
@@ -20,6 +21,10 @@ import java.util.function.Supplier;
  */
 final class PlanningGate {
   private static final long ACKNOWLEDGED_QUEUE_MILLIS = 60_000;
+
+  /** No user name contains a zero byte. */
+  private static final String ADMITTED_QUEUE_SUFFIX = "\0admitted";
+
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final FairSemaphore SEARCHES =
       new FairSemaphore(Math.max(1, CORE_COUNT * 3 / 4), /* reservedPermitCount= */ 8);
@@ -65,6 +70,23 @@ final class PlanningGate {
       Supplier<T> search) {
     return EXECUTOR.runTask(
         request.user(), maxQueueMillis, getRemainingMillis(request), cancellation, search);
+  }
+
+  /**
+   * Runs the search of a query that is already admitted. These have a queue of their own, so that
+   * they delay no search of their user that may end in a refusal.
+   */
+  static <T> T runAdmittedSearch(
+      ClientQuery request,
+      LimitsConfig limits,
+      CancellationToken cancellation,
+      Supplier<T> search) {
+    return EXECUTOR.runPacedTask(
+        request.user() + ADMITTED_QUEUE_SUFFIX,
+        AdmissionController.LATE_LIMIT_FACTOR * limits.maxQueueMs(),
+        getRemainingMillis(request),
+        cancellation,
+        search);
   }
 
   /** Returns what is left of {@code statement_timeout}, or 0 for none. Throws if it has passed. */

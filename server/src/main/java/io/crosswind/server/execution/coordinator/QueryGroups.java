@@ -126,7 +126,9 @@ final class QueryGroups {
       return new CacheHit(
           request,
           entry,
-          services.admission().admitReader(request.user(), (double) entry.countTextBytes(), isStored),
+          services
+              .admission()
+              .admitReader(request.user(), (double) entry.countTextBytes(), isStored),
           services.worker().getDeliveryBudget().openAccount(request.user()));
     } catch (QueryException failure) {
       throw Coordinator.countRefusal(failure);

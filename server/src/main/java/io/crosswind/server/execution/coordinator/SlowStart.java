@@ -99,6 +99,12 @@ final class SlowStart {
             .build(_ -> new Window(initialPermitCount));
   }
 
+  /** Returns empty unless queries of {@code shape} wait, which makes a first plan useless. */
+  Optional<Permit> requestPermitBehindQueue(long shape) {
+    return Optional.ofNullable(windowsByShape.getIfPresent(shape))
+        .flatMap(window -> window.requestPermit(/* isMeasured= */ true));
+  }
+
   /** Returns empty if most of the work of {@code plan} is at sources, or has been measured. */
   Optional<Permit> requestPermit(Plan plan, LongSupplier shape) {
     double sourceSeconds = 0;
