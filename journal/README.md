@@ -25,6 +25,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Reading a key range before its keys are known](planner-key-range-prediction.md)
 - [Forwarding keys between gateways](planner-key-forwarding.md)
 - [The median and the tail of the regional layout](planner-lookup-tail.md)
+- [What stands in the way of the central tail](latency-central-tail.md)
 - [Plans for sources of 20 GB and more](planner-real-size.md)
 - [Late fetch, gateway filters and skewed lookups](planner-late-fetch-and-gateway-filters.md)
 - [Named rules and plan validation](planner-plan-validation.md)

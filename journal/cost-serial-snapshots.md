@@ -28,3 +28,9 @@ Logistics at scale 0.3 with replicas, central layout, BBR, 12,000 queries an hou
 | Switches to another copy | 8, 1, 5 | 21, 16, 15 |
 
 `PlanSimulatorTest.runsStatementsOfASerialSnapshotInSequenceWithTheirChecks` and `ServerSelectorTest` hold the model to this.
+
+## What failed
+
+More queries now move to a replica while they run, and a quarter of the sources' time is still abandoned. The guess was that [late binding](admission-late-binding.md) does this, since it moves a query that has waited 50 ms.
+Adding the serial delay to its cost changed nothing beyond the noise, in three more alternated runs: p99 slowdown 7.5, 8.8 and 7.2 without it against 7.5, 6.4 and 7.4, and 18, 36 and 14 moves against 21, 22 and 22. It was dropped.
+The moves were not traced further. Without replicas, the same traces have a p99 slowdown of 4.9 to 6.6, so replicas still cost the central tail more than they gain.
