@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,9 @@ public final class ProofChecker {
     /** When the last call began. */
     private volatile long callNanos;
 
+    private final AtomicReference<@Nullable BatchConfirmation> lastConfirmation =
+        new AtomicReference<>();
+
     private Batch(long id, BatchKey key) {
       this.id = id;
       gateway = key.gateway();
@@ -75,8 +79,6 @@ public final class ProofChecker {
   record Outcome(BatchResponse response, long sentEpochMillis) {
     private static final Outcome UNKNOWN = new Outcome(BatchResponse.UNKNOWN, 0);
   }
-
-  private record RoundKey(Batch batch, long roundId) {}
 
   /** {@code batches} follow the gateways of {@code membershipVersion}. */
   private record ProofSet(
@@ -110,10 +112,6 @@ public final class ProofChecker {
           .executor(Runnable::run)
           .build();
 
-  /** The last request for each round with pending sources, which all its queries share. */
-  private final Cache<RoundKey, CompletableFuture<Outcome>> roundCalls =
-      Caffeine.newBuilder().expireAfterWrite(CALL_TIMEOUT).executor(Runnable::run).build();
-
   ProofChecker(
       Membership membership,
       Exchange exchange,
@@ -138,28 +136,40 @@ public final class ProofChecker {
   }
 
   /**
-   * Starts to confirm the {@link #mapProofs}, by reads that began at most {@code maxStaleness}
-   * before this call. Does not block.
+   * Starts to confirm the {@link #mapProofs}, by reads that begin after {@code submittedNanos} of
+   * {@link System#nanoTime}, or at most {@code maxStaleness} before this call. Does not block.
    */
   public PendingProofs startCheck(
+      Catalog catalog,
+      Set<TableName> tables,
+      ClusterConfig config,
+      long submittedNanos,
+      Duration maxStaleness) {
+    return startCheck(getProofSet(catalog, tables, config).batches(), submittedNanos, maxStaleness);
+  }
+
+  PendingProofs startCheck(
       Catalog catalog, Set<TableName> tables, ClusterConfig config, Duration maxStaleness) {
-    return startCheck(getProofSet(catalog, tables, config).batches(), maxStaleness);
+    return startCheck(catalog, tables, config, System.nanoTime(), maxStaleness);
   }
 
   PendingProofs startCheck(SourceProofs source) {
-    return startCheck(createBatches(List.of(source)), Duration.ZERO);
+    return startCheck(createBatches(List.of(source)), System.nanoTime(), Duration.ZERO);
   }
 
-  private PendingProofs startCheck(List<Batch> checkedBatches, Duration maxStaleness) {
+  private PendingProofs startCheck(
+      List<Batch> checkedBatches, long submittedNanos, Duration maxStaleness) {
     long nowNanos = System.nanoTime();
     long maxAgeNanos = 0;
-    Map<Batch, CompletableFuture<Outcome>> responses = new HashMap<>();
+    List<BatchConfirmation> confirmations = new ArrayList<>();
     for (Batch batch : checkedBatches) {
       Long confirmationNanos = batch.confirmationNanos;
       if (confirmationNanos == null
           || maxStaleness.isZero()
           || nowNanos - confirmationNanos >= maxStaleness.toNanos()) {
-        responses.put(batch, rounds.requestResult(batch));
+        BatchConfirmation confirmation = requestConfirmation(batch, submittedNanos);
+        confirmations.add(confirmation);
+        maxAgeNanos = Math.max(maxAgeNanos, nowNanos - confirmation.getRequestNanos());
       } else {
         maxAgeNanos = Math.max(maxAgeNanos, nowNanos - confirmationNanos);
         if (nowNanos - batch.callNanos > maxStaleness.toNanos() / 2) {
@@ -168,24 +178,27 @@ public final class ProofChecker {
         }
       }
     }
-    return new PendingProofs(responses, maxAgeNanos, this, membership, probe, currentConfig.get());
+    return new PendingProofs(confirmations, maxAgeNanos, this, probe);
+  }
+
+  /** One call serves every query that was submitted before it, however long its planning takes. */
+  private BatchConfirmation requestConfirmation(Batch batch, long submittedNanos) {
+    BatchConfirmation last = batch.lastConfirmation.get();
+    if (last != null && last.canServeQuery(submittedNanos)) {
+      return last;
+    }
+    long requestNanos = System.nanoTime();
+    CompletableFuture<Outcome> call = rounds.requestResult(batch);
+    return requireNonNull(
+        batch.lastConfirmation.updateAndGet(known ->
+            known != null && known.tryAddRequest(call, requestNanos)
+                ? known
+                : new BatchConfirmation(
+                    batch, call, requestNanos, this, membership, probe, currentConfig.get())));
   }
 
   /** Returns a later state of the reads that {@code previous} has left pending. */
   CompletableFuture<Outcome> requestPendingReads(Batch batch, Outcome previous) {
-    return roundCalls
-        .asMap()
-        .compute(
-            new RoundKey(batch, previous.response().roundId()),
-            (_, last) ->
-                last != null
-                        && (!last.isDone()
-                            || last.resultNow().response().pendingSources().isEmpty())
-                    ? last
-                    : sendRoundRequest(batch, previous));
-  }
-
-  private CompletableFuture<Outcome> sendRoundRequest(Batch batch, Outcome previous) {
     Set<String> awaitedSources =
         previous.response().pendingSources().stream()
             .filter(source -> !isKnownDown(source))

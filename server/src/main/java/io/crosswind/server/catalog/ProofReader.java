@@ -18,6 +18,7 @@ import io.crosswind.server.source.SourceGateway;
 import io.crosswind.server.source.SourceIdentity;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -47,6 +49,15 @@ public final class ProofReader {
   private static final double MAX_READS_PER_SECOND = 1_000;
 
   private static final double MIN_ROUNDS_PER_SECOND = 5;
+
+  /** More would queue reads at the sources just when a burst of queries needs them. */
+  private static final int MAX_BURST_ROUND_COUNT = 3;
+
+  /**
+   * Rounds are this many times as far apart as their median read takes beyond its round trip, so
+   * that proofs cannot saturate a server. See journal/catalog-proof-bursts.md.
+   */
+  private static final double INTERVAL_PER_READ_DELAY = 4;
 
   /** The reads of one round may all queue for one core of one server. */
   private static final Duration MAX_QUEUE_DELAY_PER_READ = Duration.ofMillis(1);
@@ -146,6 +157,14 @@ public final class ProofReader {
       this.session = session;
     }
 
+    /** Returns the time since the start, without the round trip. */
+    double measureDelaySeconds() {
+      Long nanos = startNanos;
+      return session == null || nanos == null
+          ? 0
+          : Math.max(0, (System.nanoTime() - nanos) / 1e9 - session.getRoundTripSeconds());
+    }
+
     boolean isStalled() {
       Long nanos = startNanos;
       return session != null
@@ -166,7 +185,7 @@ public final class ProofReader {
   private final SourceGateway gateway;
   private final Consumer<String> changeListener;
   private final PacedRounds<Batch, BatchResponse> rounds =
-      new PacedRounds<>(MAX_ROUNDS_PER_SECOND, this::startRound);
+      new PacedRounds<>(MAX_ROUNDS_PER_SECOND, MAX_BURST_ROUND_COUNT, this::startRound);
   private final Cache<BatchKey, Batch> batches =
       Caffeine.newBuilder()
           .maximumWeight(MAX_STORED_SOURCE_COUNT)
@@ -256,15 +275,11 @@ public final class ProofReader {
               .addAll(entry.proofs()));
     }
     Map<String, Read> reads = new HashMap<>();
-    rounds.setMaxRate(
-        Math.clamp(
-            MAX_READS_PER_SECOND / proofsBySource.size(),
-            MIN_ROUNDS_PER_SECOND,
-            MAX_ROUNDS_PER_SECOND));
     Duration maxDelay =
         MAX_READ_DELAY.plus(MAX_QUEUE_DELAY_PER_READ.multipliedBy(proofsBySource.size()));
     proofsBySource.forEach(
         (source, proofs) -> reads.put(source, startRead(source, proofs, maxDelay)));
+    adjustRate(reads.values());
     return Maps.toMap(
         requested,
         batch -> {
@@ -273,6 +288,25 @@ public final class ProofReader {
                   batch.sources.stream().map(entry -> round.getRead(entry.source()).release))
               .thenApplyAsync(_ -> createResponse(round), RESPONSE_EXECUTOR);
         });
+  }
+
+  /** Sets the rate of later rounds once half of {@code reads} have ended. */
+  private void adjustRate(Collection<Read> reads) {
+    var remainingCount = new AtomicInteger(Math.ceilDiv(reads.size(), 2));
+    for (Read read : reads) {
+      var _ =
+          read.release.thenRun(() -> {
+            if (remainingCount.decrementAndGet() == 0) {
+              rounds.setMaxRate(
+                  Math.clamp(
+                      Math.min(
+                          MAX_READS_PER_SECOND / reads.size(),
+                          1 / (INTERVAL_PER_READ_DELAY * read.measureDelaySeconds())),
+                      MIN_ROUNDS_PER_SECOND,
+                      MAX_ROUNDS_PER_SECOND));
+            }
+          });
+    }
   }
 
   private BatchResponse createResponse(Round round) {

@@ -2,7 +2,8 @@ package io.crosswind.server.concurrent;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -18,17 +19,36 @@ import java.util.function.Function;
 public final class PacedRounds<K, V> {
   private static final Executor EXECUTOR = UrgentThreads.createExecutor("round-", 64);
 
-  private final RateLimiter rateLimiter;
+  private final int maxBurstCount;
   private final Function<Set<K>, Map<K, CompletableFuture<V>>> roundStarter;
 
   /** No lock guards it: a round must not queue behind callers that wait for a carrier. */
   private final AtomicReference<Map<K, CompletableFuture<V>>> nextResults =
       new AtomicReference<>(Map.of());
 
-  /** {@code roundStarter} returns one future for each key. */
+  private volatile double intervalNanos;
+
+  /** The rounds that may start without a wait as of {@code refillNanos}. */
+  private double permitCount = 1;
+
+  private long refillNanos = System.nanoTime();
+
+  /** Lets a second's rounds start without a wait, after as long a pause. */
   public PacedRounds(
       double maxRoundsPerSecond, Function<Set<K>, Map<K, CompletableFuture<V>>> roundStarter) {
-    rateLimiter = RateLimiter.create(maxRoundsPerSecond);
+    this(maxRoundsPerSecond, 1 + (int) maxRoundsPerSecond, roundStarter);
+  }
+
+  /**
+   * @param maxBurstCount how many rounds may start without a wait, after a pause
+   * @param roundStarter returns one future for each key
+   */
+  public PacedRounds(
+      double maxRoundsPerSecond,
+      int maxBurstCount,
+      Function<Set<K>, Map<K, CompletableFuture<V>>> roundStarter) {
+    intervalNanos = 1e9 / maxRoundsPerSecond;
+    this.maxBurstCount = maxBurstCount;
     this.roundStarter = roundStarter;
   }
 
@@ -51,13 +71,27 @@ public final class PacedRounds<K, V> {
     }
   }
 
-  /** Applies from the round after the next. */
   public void setMaxRate(double maxRoundsPerSecond) {
-    rateLimiter.setRate(maxRoundsPerSecond);
+    intervalNanos = 1e9 / maxRoundsPerSecond;
+  }
+
+  /** One thread runs this at a time, because no round is due until its predecessor has started. */
+  private void acquirePermit() {
+    double interval = intervalNanos;
+    long nowNanos = System.nanoTime();
+    permitCount =
+        Math.min(maxBurstCount, permitCount + (double) (nowNanos - refillNanos) / interval) - 1;
+    refillNanos = nowNanos;
+    if (permitCount < 0) {
+      long waitNanos = (long) (-permitCount * interval);
+      permitCount = 0;
+      refillNanos += waitNanos;
+      Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(waitNanos));
+    }
   }
 
   private void runRound() {
-    rateLimiter.acquire();
+    acquirePermit();
     Map<K, CompletableFuture<V>> results = requireNonNull(nextResults.getAndSet(Map.of()));
     try {
       Map<K, CompletableFuture<V>> outcomes = roundStarter.apply(results.keySet());

@@ -499,8 +499,7 @@ class CatalogServiceTest {
                     requireNonNull(SourceIdentity.mapIdentities(config).get("a")),
                     List.of(new PartitionProof(new TableVersion(ORDERS, 1), List.of(), 0))));
     return CompletableFuture.supplyAsync(
-        () ->
-            pending.awaitResponses(_ -> false, (_, _) -> allowsLastProof, new CancellationToken()),
+        () -> pending.awaitResponses((_, _) -> allowsLastProof, new CancellationToken()),
         Thread::startVirtualThread);
   }
 
@@ -682,7 +681,7 @@ class CatalogServiceTest {
         () ->
             checker
                 .startCheck(catalog, Set.of(ORDERS), config, Duration.ZERO)
-                .awaitResponses(_ -> false, (_, _) -> true, new CancellationToken());
+                .awaitResponses((_, _) -> true, new CancellationToken());
 
     server.executeScript("a", "ALTER TABLE orders DROP CONSTRAINT orders_region_check");
     assertThatThrownBy(check::get).hasMessageContaining("was altered or dropped");
@@ -751,23 +750,19 @@ class CatalogServiceTest {
       Thread.sleep(1);
     }
     checks.forEach(pending ->
-        assertThat(pending.awaitResponses(_ -> false, (_, _) -> true, new CancellationToken()))
-            .isEmpty());
-    // 50 reads a second, and as many again that the limiter has saved.
+        assertThat(pending.awaitResponses((_, _) -> true, new CancellationToken())).isEmpty());
+    // 50 reads a second, and a few that the limiter has saved.
     assertThat(readCount.get()).isBetween(1, 52 + (int) ((System.nanoTime() - startNanos) / 2e7));
 
     // The catalog is not refreshed, so only the gateway's reads distinguish these changes.
     server.executeScript("a", "ALTER TABLE orders ADD weight int");
-    assertThat(check.get().awaitResponses(_ -> false, (_, _) -> true, new CancellationToken()))
-        .isEmpty();
+    assertThat(check.get().awaitResponses((_, _) -> true, new CancellationToken())).isEmpty();
     server.executeScript("a", "ALTER TABLE orders DROP CONSTRAINT orders_region_check");
     PendingProofs staleCheck =
         checker.startCheck(catalog, Set.of(ORDERS), config, Duration.ofHours(1));
-    assertThat(staleCheck.awaitResponses(_ -> false, (_, _) -> true, new CancellationToken()))
-        .isEmpty();
+    assertThat(staleCheck.awaitResponses((_, _) -> true, new CancellationToken())).isEmpty();
     assertThat(staleCheck.getAgeNanos()).isPositive();
-    assertThatThrownBy(
-            () -> check.get().awaitResponses(_ -> false, (_, _) -> true, new CancellationToken()))
+    assertThatThrownBy(() -> check.get().awaitResponses((_, _) -> true, new CancellationToken()))
         .hasMessageContaining("was altered or dropped");
   }
 

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -50,6 +51,8 @@ class LateProofTest {
   private final List<Class<?>> requestTypes = new CopyOnWriteArrayList<>();
   private volatile CompletableFuture<Boolean> readGate = CompletableFuture.completedFuture(true);
   private volatile CompletableFuture<Boolean> pingGate = CompletableFuture.completedFuture(true);
+  private final AtomicInteger readCount = new AtomicInteger();
+  private volatile long readDelayMillis;
   private volatile boolean hasUnreadResponse;
   private ClusterConfig config;
   private Catalog catalog;
@@ -137,7 +140,7 @@ class LateProofTest {
     List<SnapshotReport> lastProofs =
         checker
             .startCheck(catalog, TABLES, config, Duration.ZERO)
-            .awaitResponses(_ -> false, (_, _) -> true, new CancellationToken());
+            .awaitResponses((_, _) -> true, new CancellationToken());
 
     assertThat(release.complete(true)).as("the carriers were still occupied").isTrue();
     assertThat(lastProofs).isEmpty();
@@ -203,10 +206,70 @@ class LateProofTest {
     assertThat(requestTypes).doesNotContain(SourceProbe.PingRequest.class);
   }
 
+  @Test
+  void oneCallServesTheQueriesSubmittedBeforeIt() {
+    long submittedNanos = System.nanoTime();
+    for (int index = 0; index < 20; index++) {
+      PendingProofs pending =
+          checker.startCheck(catalog, TABLES, config, submittedNanos, Duration.ZERO);
+      assertThat(pending.awaitResponses((_, _) -> true, new CancellationToken())).isEmpty();
+      assertThat(pending.getAgeNanos() > 0).isEqualTo(index > 0);
+    }
+    assertThat(requestTypes).containsOnlyOnce(ProofReader.BatchRequest.class);
+
+    server.executeScript("b", "ALTER TABLE orders DROP CONSTRAINT orders_region_check");
+    assertThatThrownBy(checkProofs()::join).hasMessageContaining("was altered or dropped");
+  }
+
+  @Test
+  void waitDoesNotPollAndEndsOnceTheSourcesAreRead() throws Exception {
+    readGate = new CompletableFuture<>();
+    var sourceRead = new CompletableFuture<Boolean>();
+    var pollCount = new AtomicInteger();
+    PendingProofs pending = checker.startCheck(catalog, TABLES, config, Duration.ZERO);
+    CompletableFuture<List<SnapshotReport>> lastProofs =
+        CompletableFuture.supplyAsync(
+            () ->
+                pending.awaitResponses(
+                    _ -> {
+                      pollCount.incrementAndGet();
+                      return sourceRead.isDone();
+                    },
+                    () -> sourceRead,
+                    (_, _) -> true,
+                    new CancellationToken()),
+            Thread::startVirtualThread);
+
+    Thread.sleep(1_000);
+    assertThat(lastProofs).isNotDone();
+    assertThat(pollCount).hasValueLessThan(10);
+    sourceRead.complete(true);
+    assertThat(lastProofs).succeedsWithin(TEST_TIMEOUT).isEqualTo(List.of());
+  }
+
+  @Test
+  void slowSourcesAreReadLessOften() throws Exception {
+    readDelayMillis = 100;
+    assertThat(checkProofs().join()).isEmpty();
+    readCount.set(0);
+
+    long startNanos = System.nanoTime();
+    List<CompletableFuture<List<SnapshotReport>>> checks = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      checks.add(checkProofs());
+      Thread.sleep(10);
+    }
+    checks.forEach(check -> assertThat(check.join()).isEmpty());
+
+    // Five rounds a second at two sources, after those that the limiter has saved.
+    assertThat(readCount.get())
+        .isLessThan(2 * (6 + (int) ((System.nanoTime() - startNanos) / 2e8)));
+  }
+
   private CompletableFuture<List<SnapshotReport>> checkProofs() {
     PendingProofs pending = checker.startCheck(catalog, TABLES, config, Duration.ZERO);
     return CompletableFuture.supplyAsync(
-        () -> pending.awaitResponses(_ -> false, (_, _) -> true, new CancellationToken()),
+        () -> pending.awaitResponses((_, _) -> true, new CancellationToken()),
         Thread::startVirtualThread);
   }
 
@@ -241,7 +304,11 @@ class LateProofTest {
         (_, method, arguments) -> {
           Object result = invokeMethod(method, session, arguments);
           return switch (method.getName()) {
-            case "readDefinitionHashes" -> readGate.thenApply(_ -> result).join();
+            case "readDefinitionHashes" -> {
+              readCount.incrementAndGet();
+              Thread.sleep(readDelayMillis);
+              yield readGate.thenApply(_ -> result).join();
+            }
             case "hasUnreadResponse" -> hasUnreadResponse;
             case "getSilenceNanos" -> readGate.isDone() ? result : Duration.ofMillis(200).toNanos();
             default -> result;

@@ -2,6 +2,7 @@ package io.crosswind.server.cluster.querylog;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.concurrent.Timeouts;
+import io.crosswind.server.concurrent.UrgentThreads;
 import io.crosswind.server.exchange.RecordCodec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /**
@@ -35,6 +37,9 @@ final class CommandBatcher {
    * An entry costs the voters about 30 thread switches. A query's execution usually outlasts this.
    */
   private static final long MIN_PAUSE_NANOS = 2_000_000;
+
+  /** Every query of a batch waits for its thread. */
+  private static final Executor EXECUTOR = UrgentThreads.createExecutor("log-commit-", 64);
 
   private enum Priority {
     /** Not limited by the window. */
@@ -140,7 +145,7 @@ final class CommandBatcher {
     while (canSendCommand()) {
       List<PendingCommand> batch = removeBatch();
       inFlightBatchCount++;
-      Thread.startVirtualThread(() -> commitBatch(batch));
+      EXECUTOR.execute(() -> commitBatch(batch));
     }
   }
 

@@ -282,7 +282,7 @@ final class Execution {
   private void processReports(ReportRouter.Mailbox mailbox) {
     try {
       while (!termination.isDone()) {
-        processSafePoint(mailbox.takeReports(TICK));
+        processSafePoint(mailbox.takeReports());
       }
     } catch (RuntimeException | StackOverflowError failure) {
       LOGGER.error("the coordinator of query {} failed", queryId, failure);

@@ -120,8 +120,7 @@ final class GroupMember implements QueryWork {
   public List<SnapshotReport> awaitProofs(CancellationToken cancellation) {
     QueryGroup.Run run = cancellation.await(group.getRun());
     List<SnapshotReport> unconfirmed =
-        run.confirmation()
-            .awaitResponses(request, run.execution()::hasReadSource, services, cancellation);
+        run.confirmation().awaitResponses(request, run.execution(), services, cancellation);
     hasConfirmedProofs = unconfirmed.isEmpty();
     return unconfirmed;
   }

@@ -24,7 +24,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +43,10 @@ record ProofConfirmation(PendingProofs proofs) {
           .build();
 
   static ProofConfirmation start(
-      AnalyzedQuery query, long maxStalenessMillis, CoordinatorServices services) {
+      AnalyzedQuery query,
+      long submittedNanos,
+      long maxStalenessMillis,
+      CoordinatorServices services) {
     return new ProofConfirmation(
         services
             .catalogService()
@@ -53,6 +55,7 @@ record ProofConfirmation(PendingProofs proofs) {
                 query.catalog(),
                 UnusedScans.ignoresAllRows(query.relation()) ? Set.of() : query.tables(),
                 services.config().get(),
+                submittedNanos,
                 Duration.ofMillis(maxStalenessMillis)));
   }
 
@@ -108,11 +111,12 @@ record ProofConfirmation(PendingProofs proofs) {
   /** See {@link PendingProofs#awaitResponses}. */
   List<SnapshotReport> awaitResponses(
       QueryRequest request,
-      Predicate<String> hasReadSource,
+      Execution execution,
       CoordinatorServices services,
       CancellationToken cancellation) {
     return proofs.awaitResponses(
-        hasReadSource,
+        execution::hasReadSource,
+        () -> services.worker().getNextSnapshotChange(execution.getId()),
         (source, proofTime) -> allowsLastProof(request, source, proofTime, services.config().get()),
         cancellation);
   }

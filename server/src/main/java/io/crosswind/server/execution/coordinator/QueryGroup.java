@@ -91,6 +91,9 @@ final class QueryGroup {
   /** When the last of the members times out. */
   private long deadlineNanos;
 
+  /** When the last member joined, which is after the submission of each. */
+  private long lastJoinNanos = System.nanoTime();
+
   private long maxStalenessMillis;
   private int joinedCount = 1;
   private int readerCount = 1;
@@ -165,6 +168,7 @@ final class QueryGroup {
     if (isSealed || joinedCount + 1 > maxMemberCount || (requiresWork && !work.isDone())) {
       return Optional.empty();
     }
+    lastJoinNanos = System.nanoTime();
     joinedCount++;
     readerCount++;
     openCount++;
@@ -402,7 +406,7 @@ final class QueryGroup {
           new Run(
               execution,
               ProofConfirmation.start(
-                  planned.query().request().query(), maxStalenessMillis, services),
+                  planned.query().request().query(), lastJoinNanos, maxStalenessMillis, services),
               retryBudget,
               isShareable ? readerCount : 1,
               startNanos,

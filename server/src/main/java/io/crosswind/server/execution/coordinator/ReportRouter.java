@@ -3,6 +3,7 @@ package io.crosswind.server.execution.coordinator;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crosswind.server.balancing.RebindOffer;
+import io.crosswind.server.concurrent.PollRateLimiter;
 import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.execution.worker.Release;
@@ -21,6 +22,8 @@ import java.util.function.Consumer;
 /** Passes each worker report to its execution, and releases executions that no longer exist. */
 final class ReportRouter {
   private static final Duration ADOPTION_TIMEOUT = Duration.ofSeconds(10);
+  private static final PollRateLimiter SAFE_POINTS =
+      new PollRateLimiter(Duration.ofMillis(50), Duration.ofMillis(400));
 
   /** A report, with this node's {@code System.nanoTime()} on its arrival. */
   record ReceivedReport(String node, WorkerReport report, long receivedNanos) {}
@@ -30,9 +33,9 @@ final class ReportRouter {
     private final BlockingQueue<ReceivedReport> reports = new LinkedBlockingQueue<>(10_000);
     private final Sleeper sleeper = new Sleeper();
 
-    /** Waits up to {@code timeout} for a report, and returns all that have arrived. */
-    List<ReceivedReport> takeReports(Duration timeout) {
-      sleeper.sleep(timeout);
+    /** Waits for a report or the next safe point, and returns all that have arrived. */
+    List<ReceivedReport> takeReports() {
+      SAFE_POINTS.awaitNextPoll(sleeper);
       List<ReceivedReport> taken = new ArrayList<>();
       reports.drainTo(taken);
       return taken;

@@ -3,6 +3,7 @@ package io.crosswind.server.execution.worker;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.server.batch.SpoolScope;
 import io.crosswind.server.cluster.membership.Membership;
+import io.crosswind.server.concurrent.PollRateLimiter;
 import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.execution.stream.InboundStream;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * range, and on a timer.
  */
 final class Reporter {
-  private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(200);
+  private static final PollRateLimiter PROGRESS_CHECKS =
+      new PollRateLimiter(Duration.ofMillis(200), Duration.ofMillis(800));
   private static final double MIN_REPORTED_RUNNING_SECONDS = 0.15;
   private static final long FULL_REPORT_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -95,8 +97,7 @@ final class Reporter {
   private void reportUntilStopped() {
     boolean isLastReport;
     do {
-
-      sleeper.sleep(PROGRESS_INTERVAL);
+      PROGRESS_CHECKS.awaitNextPoll(sleeper);
       isLastReport = isStopped;
       sendReport(stateSupplier.get(), isLastReport);
     } while (!isLastReport);

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The snapshots behind one execution's rows on this node. They travel with the end of each stream,
@@ -18,13 +19,23 @@ final class SnapshotLedger {
 
   private final Map<Site, SnapshotReport> snapshots = new HashMap<>();
   private final Map<Target, Set<Site>> knownSitesByTarget = new HashMap<>();
+  private CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
 
-  synchronized void addSnapshot(Site site, SnapshotReport snapshot) {
-    snapshots.put(site, snapshot);
+  void addSnapshot(Site site, SnapshotReport snapshot) {
+    addReceivedSnapshots(Map.of(site, snapshot));
   }
 
   synchronized void addReceivedSnapshots(Map<Site, SnapshotReport> received) {
-    snapshots.putAll(received);
+    if (!received.isEmpty()) {
+      snapshots.putAll(received);
+      nextChange.complete(true);
+      nextChange = new CompletableFuture<>();
+    }
+  }
+
+  /** Returns a future that completes once a snapshot is added. No dependent action may block. */
+  synchronized CompletableFuture<?> getNextChange() {
+    return nextChange;
   }
 
   synchronized Map<Site, SnapshotReport> findUnconfirmedSnapshots(Target target) {

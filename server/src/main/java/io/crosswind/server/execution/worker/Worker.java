@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -144,6 +145,12 @@ public final class Worker implements AutoCloseable {
   public Map<Site, SnapshotReport> getSnapshots(long executionId) {
     WorkerExecution execution = executions.get(executionId);
     return execution == null ? Map.of() : execution.getSnapshots();
+  }
+
+  /** Returns a future that completes once {@link #getSnapshots} has gained an entry. */
+  public CompletableFuture<?> getNextSnapshotChange(long executionId) {
+    WorkerExecution execution = executions.get(executionId);
+    return execution == null ? new CompletableFuture<>() : execution.getNextSnapshotChange();
   }
 
   public void releaseExecution(long executionId) {

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -232,6 +233,10 @@ final class WorkerExecution {
 
   Map<Site, SnapshotReport> getSnapshots() {
     return ledger.getSnapshots();
+  }
+
+  CompletableFuture<?> getNextSnapshotChange() {
+    return ledger.getNextChange();
   }
 
   synchronized List<Spool> getSpools(List<Integer> streamIds) {
