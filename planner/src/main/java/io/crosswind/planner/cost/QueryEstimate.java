@@ -12,15 +12,4 @@ public record QueryEstimate(
     double p90Seconds,
     double elapsedSeconds,
     double modelSeconds,
-    int concurrencyLevel) {
-  /** Returns this estimate, with at least {@code minSeconds} after the elapsed part. */
-  public QueryEstimate withMinRemainder(double minSeconds) {
-    double addedSeconds = Math.max(0, elapsedSeconds + minSeconds - seconds);
-    return new QueryEstimate(
-        seconds + addedSeconds,
-        p90Seconds + addedSeconds,
-        elapsedSeconds,
-        modelSeconds,
-        concurrencyLevel);
-  }
-}
+    int concurrencyLevel) {}

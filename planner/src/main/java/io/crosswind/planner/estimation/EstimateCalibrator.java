@@ -19,6 +19,12 @@ public final class EstimateCalibrator {
   /** Levels of concurrency begin at this many recent unfinished queries, and at its powers. */
   private static final int LEVEL_RATIO = 5;
 
+  /**
+   * The levels from this one on share their samples, and keep them only while the burst lasts. The
+   * next burst has other queries and another size. See journal/cost-burst-estimates.md.
+   */
+  private static final int BURST_LEVEL = 2;
+
   /** A burst's first queries to finish are its fastest, so a window must span most of one. */
   private static final int WINDOW_SAMPLE_COUNT = 101;
 
@@ -40,6 +46,7 @@ public final class EstimateCalibrator {
   private final Map<Bucket, SampleWindow> logErrorsByBucket = new HashMap<>();
   private final SampleWindow commitSeconds = new SampleWindow(9);
   private final SequencedMap<QueryEstimate, Double> startSecondsByQuery = new LinkedHashMap<>();
+  private double lastBurstSeconds;
   private boolean hasCommitted;
   private int deferredQueryCount;
 
@@ -75,6 +82,12 @@ public final class EstimateCalibrator {
     double modelSeconds =
         Math.max(prediction.seconds(), commit) + (isStored ? commit : 0) + MIN_MODEL_SECONDS;
     int concurrencyLevel = computeConcurrencyLevel();
+    if (concurrencyLevel >= BURST_LEVEL) {
+      if (nowSeconds - lastBurstSeconds > RECENT_SECONDS) {
+        logErrorsByBucket.keySet().removeIf(bucket -> bucket.concurrencyLevel() == BURST_LEVEL);
+      }
+      lastBurstSeconds = nowSeconds;
+    }
     SampleWindow logErrors = getLogErrors(concurrencyLevel, modelSeconds);
     double weight = logErrors.getSampleCount() / (logErrors.getSampleCount() + PRIOR_SAMPLE_COUNT);
     double maxCorrectionSeconds = MAX_CORRECTION_SECONDS * Math.pow(LEVEL_RATIO, concurrencyLevel);
@@ -111,7 +124,7 @@ public final class EstimateCalibrator {
 
   private SampleWindow getLogErrors(int concurrencyLevel, double modelSeconds) {
     return logErrorsByBucket.computeIfAbsent(
-        new Bucket(concurrencyLevel, Math.getExponent(modelSeconds)),
+        new Bucket(Math.min(concurrencyLevel, BURST_LEVEL), Math.getExponent(modelSeconds)),
         _ -> new SampleWindow(WINDOW_SAMPLE_COUNT));
   }
 

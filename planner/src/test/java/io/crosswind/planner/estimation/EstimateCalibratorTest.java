@@ -54,6 +54,13 @@ class EstimateCalibratorTest {
   }
 
   @Test
+  void forgetsErrorOfBurstThatHasEnded() {
+    runBurst(200, 0.08, 2);
+    nowSeconds += 30;
+    assertThat(runBurst(200, 0.08, 0.3).get(100).seconds()).isCloseTo(0.3, withinPercentage(10));
+  }
+
+  @Test
   void keepsOverheadOfShortQueriesOutOfLongOnes() {
     var longPrediction = new Prediction(20, 22, 0, 20, Map.of());
     assertThat(calibrator.estimateQuery(nowSeconds, longPrediction, 0, true).seconds())

@@ -283,11 +283,6 @@ public final class AdmissionController {
     return counts.getRunningQueryCount();
   }
 
-  /** See {@link CoordinatorQueue#predictExecutionSeconds}. */
-  public double predictMinExecutionSeconds() {
-    return coordinator.predictExecutionSeconds();
-  }
-
   /** Counts a query that has no work to charge. */
   public Reservation countQuery(String user) {
     return new Reservation(reservationServices, user, Reservation.Waits.NONE);

@@ -58,9 +58,6 @@ final class CoordinatorQueue {
   private final PreparationRate planningRate =
       new PreparationRate(MIN_QUERY_COUNT, 1 / QUERIES_PER_SECOND);
 
-  /** The queries that were running before the current queue formed, and may wait for sources. */
-  private volatile int earlierRunningCount;
-
   /** The recent scheduling delay over its target; 0 unless an overload is being sampled. */
   private volatile double meanDelayRatio;
 
@@ -88,15 +85,6 @@ final class CoordinatorQueue {
     } finally {
       removePreparation(user);
     }
-  }
-
-  /**
-   * While planning has a queue, queries start as fast as this node's cores allow, and Little's law
-   * gives the time for which each runs. Returns 0 without a queue.
-   */
-  double predictExecutionSeconds() {
-    return planningRate.getQueuedIntervalSeconds()
-        * Math.max(0, queryCounts.getRunningQueryCount() - earlierRunningCount);
   }
 
   int countQueries() {
@@ -143,9 +131,7 @@ final class CoordinatorQueue {
 
   private void addPreparation(String user) {
     preparingUsers.add(user);
-    if (preparingCount.getAndIncrement() == 0) {
-      earlierRunningCount = queryCounts.getRunningQueryCount();
-    }
+    preparingCount.incrementAndGet();
   }
 
   private void removePreparation(String user) {

@@ -38,11 +38,6 @@ final class PreparationRate {
     meanSeconds = defaultSeconds;
   }
 
-  /** Returns the mean time between two departures, or 0 without a queue. */
-  synchronized double getQueuedIntervalSeconds() {
-    return queryCount >= minQueueLength ? meanSeconds : 0;
-  }
-
   /** Returns the mean time between two departures, and at least {@code defaultSeconds}. */
   synchronized double getIntervalSeconds() {
     return Math.max(defaultSeconds, meanSeconds);

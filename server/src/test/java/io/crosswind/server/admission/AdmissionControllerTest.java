@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.Assertions.within;
 
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.cost.DiskState;
@@ -37,7 +36,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -329,24 +327,6 @@ class AdmissionControllerTest {
 
     assertThat(admission.preadmitQuery("ann", 1).findPendingPlan()).isEmpty();
     assertThat(admission.preadmitQuery("ann", 1).findPendingPlan()).isPresent();
-  }
-
-  @Test
-  void predictsTheExecutionTimeFromTheRateOfAPlanningQueue() {
-    Plan plan = createPlan(ORDERS, 0, 100);
-    reservations.add(admission.reserveQuery("bob", plan));
-
-    double seconds =
-        runInPlanningQueue(
-            20,
-            () -> {
-              IntStream.range(0, 50)
-                  .forEach(_ -> reservations.add(admission.reserveQuery("ann", plan)));
-              return admission.predictMinExecutionSeconds();
-            });
-
-    assertThat(seconds).isCloseTo(50 / CoordinatorQueue.QUERIES_PER_SECOND, within(1e-9));
-    assertThat(admission.predictMinExecutionSeconds()).isZero();
   }
 
   @Test
@@ -680,12 +660,6 @@ class AdmissionControllerTest {
   private void recordPlans(Plan plan) {
     admitTypicalPlans(plan, ShapeDemands.PLAN_COUNT);
     reservations.forEach(Reservation::close);
-  }
-
-  private double runInPlanningQueue(int queryCount, DoubleSupplier action) {
-    return queryCount == 0
-        ? action.getAsDouble()
-        : admission.runPlanning("ann", () -> runInPlanningQueue(queryCount - 1, action));
   }
 
   private int countPreadmissions() {

@@ -620,11 +620,10 @@ public final class Coordinator implements QueryService, AutoCloseable {
     return switch (work) {
       case GroupMember member ->
           estimateQuery(
-                  member.getQuery(),
-                  isStored,
-                  member.getLinkWaitSeconds(),
-                  member.getStartDelaySeconds())
-              .withMinRemainder(services.admission().predictMinExecutionSeconds());
+              member.getQuery(),
+              isStored,
+              member.getLinkWaitSeconds(),
+              member.getStartDelaySeconds());
       case CacheHit hit ->
           services
               .telemetry()
