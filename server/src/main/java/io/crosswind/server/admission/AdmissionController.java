@@ -48,7 +48,7 @@ public final class AdmissionController {
   /** Such a query is refused only beyond this multiple of {@code max_queue_ms}. */
   public static final int LATE_LIMIT_FACTOR = 3;
 
-  /** A query whose work turns out to exceed its charge by this factor is judged as a new one. */
+  /** A query whose work turns out to exceed the expected by this factor is judged as a new one. */
   private static final double MAX_WORK_RATIO = 3;
 
   static final Duration MAX_REPORT_AGE = Duration.ofSeconds(3);
@@ -90,11 +90,19 @@ public final class AdmissionController {
     private final Optional<CompletableFuture<Boolean>> sample;
     private @Nullable Ticket ticket;
 
+    /** The most work among the plans by which the query was admitted. */
+    private double maxExpectedSeconds;
+
     private Preadmission(String user, long shape, long arrivalNanos, @Nullable Ticket ticket) {
       this.user = user;
       this.shape = shape;
       this.arrivalNanos = arrivalNanos;
       this.ticket = ticket;
+      maxExpectedSeconds =
+          shapeDemands.listDemands(shape).stream()
+              .mapToDouble(QueryDemand::sumSiteSeconds)
+              .max()
+              .orElse(0);
       sample = ticket == null ? shapeDemands.joinSample(shape, ownPlan) : Optional.empty();
     }
 
@@ -132,6 +140,7 @@ public final class AdmissionController {
         refuseIfOverloaded(
             findExcessiveWait(listWaits(user, demand, /* countsPlanning= */ true), Limit.NORMAL));
         ticket = queue.addPlanningQuery(user, demand);
+        maxExpectedSeconds = demand.sumSiteSeconds();
       }
     }
 
@@ -159,7 +168,7 @@ public final class AdmissionController {
     }
 
     private Limit getLimit(QueryDemand demand) {
-      if (ticket == null || isUnderestimated(ticket.demand, demand)) {
+      if (ticket == null || isUnderestimated(demand)) {
         return Limit.NORMAL;
       }
       return nanoClock.getAsLong() - arrivalNanos > MAX_REFUSAL_DELAY.toNanos()
@@ -168,9 +177,9 @@ public final class AdmissionController {
     }
 
     /** One large plan may be due to its constants, but a measurement changes all recent plans. */
-    private boolean isUnderestimated(QueryDemand charged, QueryDemand planned) {
+    private boolean isUnderestimated(QueryDemand planned) {
       return Stream.concat(Stream.of(planned), shapeDemands.listDemands(shape).stream())
-          .allMatch(each -> each.sumSiteSeconds() > MAX_WORK_RATIO * charged.sumSiteSeconds());
+          .allMatch(each -> each.sumSiteSeconds() > MAX_WORK_RATIO * maxExpectedSeconds);
     }
   }
 

@@ -284,11 +284,12 @@ class AdmissionControllerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, true", "3, false"})
+  @CsvSource({"0.01, 0, true", "0.01, 3, false", "0.25, 3, true"})
   void judgesAnAdmittedQueryAgainOnceAllPlansOfItsShapeAreMuchLarger(
-      int largePlanCount, boolean isAdmitted) {
+      double earlierSeconds, int largePlanCount, boolean isAdmitted) {
     Plan largePlan = createPlan(ORDERS, 0.25, 100);
-    recordPlans(createPlan(ORDERS, 0.01, 100));
+    recordPlans(createPlan(ORDERS, earlierSeconds, 100));
+    admitTypicalPlans(createPlan(ORDERS, 0.01, 100), 1);
     var preadmission = admission.preadmitQuery("ann", 1);
     admitTypicalPlans(largePlan, largePlanCount);
     for (int index = 0; index < 60; index++) {
