@@ -18,6 +18,7 @@ import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jose.util.ResourceRetriever;
 import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.BadJWTException;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
@@ -29,11 +30,13 @@ import java.io.IOException;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +48,8 @@ final class TokenVerifier {
 
   /** A token with an unknown key causes at most two downloads of the keys in this time. */
   private static final Duration KEY_DOWNLOAD_INTERVAL = Duration.ofSeconds(5);
+
+  private static final Set<String> ID_TOKEN_CLAIMS = Set.of("nonce", "at_hash", "c_hash");
 
   private final OidcConfig config;
   private final ResourceRetriever retriever;
@@ -99,7 +104,11 @@ final class TokenVerifier {
   /** Throws SQLSTATE 28P01 for an invalid token, and 57P03 if the keys are unavailable. */
   Identity verifyToken(String token) {
     try {
-      JWTClaimsSet claims = processor.process(token, null);
+      SignedJWT signed = SignedJWT.parse(token);
+      JWTClaimsSet claims = processor.process(signed, null);
+      if (isIdTokenOfAnotherClient(signed.getHeader().getType(), claims)) {
+        throw new BadJWTException("it is an ID token that was issued to another client");
+      }
       String userName = claims.getStringClaim(config.userClaim());
       if (userName == null || claims.getExpirationTime() == null) {
         throw new BadJWTException("it needs the claims exp and " + config.userClaim());
@@ -139,6 +148,25 @@ final class TokenVerifier {
     } catch (KeySourceException failure) {
       return Optional.of(describeFailure(failure));
     }
+  }
+
+  /**
+   * An access token's {@code azp} names another client too, but that client is then no audience. An
+   * ID token must list its client, and may have claims that bind it to the client's login.
+   */
+  private boolean isIdTokenOfAnotherClient(@Nullable JOSEObjectType type, JWTClaimsSet claims)
+      throws ParseException {
+    // RFC 9068 marks an access token in its header, and Keycloak in the claim typ.
+    if ((type != null && !type.equals(JOSEObjectType.JWT))
+        || "Bearer".equals(claims.getClaim("typ"))) {
+      return false;
+    }
+    boolean hasLoginClaim = !Collections.disjoint(claims.getClaims().keySet(), ID_TOKEN_CLAIMS);
+    String client = claims.getStringClaim("azp");
+    return client == null
+        ? hasLoginClaim && claims.getAudience().size() > 1
+        : !client.equals(config.audience())
+            && (hasLoginClaim || claims.getAudience().contains(client));
   }
 
   /** Some providers send a single group as a string. */

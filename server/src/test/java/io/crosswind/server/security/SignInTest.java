@@ -27,6 +27,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -401,14 +402,49 @@ class SignInTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "every signed token with the audience is accepted",
-      withExceptions = AssertionError.class)
   void idTokenOfAnotherClientGivesNoLogin() throws Exception {
-    String token =
-        issuer.signToken(
-            issuer.createClaims("pat", "sales").claim("azp", "other").claim("nonce", "1"));
-    assertThat(logInAndQuery("pat", token, "SELECT 1")).isEqualTo("28P01");
+    for (Map<String, String> claims :
+        List.of(
+            Map.of("azp", "other"), Map.of("azp", "tool", "nonce", "1"), Map.of("at_hash", "1"))) {
+      assertThat(logInWithClaims(claims, "JWT")).as("%s", claims).isEqualTo("28P01");
+    }
+  }
+
+  @Test
+  void accessTokenOfAnotherClientAndOwnIdTokenLogIn() throws Exception {
+    assertThat(logInWithClaims(Map.of("azp", "other"), "at+jwt")).isEqualTo("1");
+    for (Map<String, String> claims :
+        List.of(
+            Map.of("azp", "tool"),
+            Map.of("azp", "other", "nonce", "1", "typ", "Bearer"),
+            Map.of("azp", "crosswind", "nonce", "1"))) {
+      assertThat(logInWithClaims(claims, "JWT")).as("%s", claims).isEqualTo("1");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "as in PostgreSQL, a name is one user, whichever provider has confirmed it",
+      withExceptions = AssertionError.class)
+  void tokenOwnsNoViewOfItsLdapNamesake() throws Exception {
+    ldap.addUser("uma", SECRET, "sales");
+    try (Connection owner = connect("uma", SECRET);
+        var statement = owner.createStatement()) {
+      statement.execute("CREATE VIEW owned AS SELECT 1");
+    }
+    try (Connection namesake =
+            connect("uma", issuer.signToken(issuer.createClaims("uma", "sales")));
+        var statement = namesake.createStatement()) {
+      assertThatThrownBy(() -> statement.execute("DROP VIEW owned"))
+          .isInstanceOf(SQLException.class);
+    }
+  }
+
+  /** The token's audiences are {@code other} and {@code crosswind}. */
+  private static String logInWithClaims(Map<String, String> claims, String type) throws Exception {
+    var builder = issuer.createClaims("pat", "sales");
+    claims.forEach(builder::claim);
+    return logInAndQuery("pat", issuer.signToken(builder, type), "SELECT 1");
   }
 
   private static NodeCertificate createCertificate(Path directory, String subjectName) {
