@@ -132,7 +132,16 @@ record Authenticator(
       return TlsServerEndpoint.getChannelBindingHash(serverCertificate);
     } catch (NoSuchAlgorithmException _) {
       // RFC 5929 defines no binding for a signature without a hash function, such as Ed25519.
-      return null;
+      if (options.endpoint() instanceof Endpoint.Tcp tcp
+          && tcp.tlsMode() == Endpoint.TlsMode.VERIFY_FULL) {
+        return null;
+      }
+      // An impostor could present such a certificate in order to relay the login.
+      throw new QueryException(
+          SqlState.INVALID_PASSWORD,
+          ("the server's certificate is signed with %s, which has no channel binding;"
+                  + " use sslmode=verify-full, or channel_binding=disable")
+              .formatted(serverCertificate.getSigAlgName()));
     } catch (CertificateEncodingException failure) {
       throw new IOException("cannot encode the server's certificate", failure);
     }

@@ -74,8 +74,13 @@ class PostgresConnectionTest {
   }
 
   private static void createCertificate(Path directory) throws Exception {
+    createCertificate(directory, "rsa:2048");
+  }
+
+  private static void createCertificate(Path directory, String keyType) throws Exception {
     String command =
-        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout server.key -out server.crt";
+        "openssl req -x509 -newkey %s -nodes -subj /CN=localhost -keyout server.key -out server.crt"
+            .formatted(keyType);
     assertThat(
             new ProcessBuilder(Splitter.on(' ').splitToList(command))
                 .directory(directory.toFile())
@@ -189,16 +194,18 @@ class PostgresConnectionTest {
   }
 
   /** The client is given another certificate than the server's, as behind a TLS proxy. */
-  @Test
-  void bindsTheChannelUnlessThatIsDisabled(@TempDir Path directory) throws Exception {
-    createCertificate(directory);
+  @ParameterizedTest
+  @CsvSource({"rsa:2048, SCRAM channel binding check failed", "ed25519, has no channel binding"})
+  void bindsTheChannelUnlessThatIsDisabled(
+      String keyType, String expectedMessage, @TempDir Path directory) throws Exception {
+    createCertificate(directory, keyType);
     X509Certificate otherCertificate;
     try (InputStream input = Files.newInputStream(directory.resolve("server.crt"))) {
       otherCertificate =
           (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
     }
     assertThatThrownBy(() -> authenticateWith(otherCertificate, ChannelBinding.PREFER))
-        .hasMessageContaining("SCRAM channel binding check failed");
+        .hasMessageContaining(expectedMessage);
     authenticateWith(otherCertificate, ChannelBinding.DISABLE);
   }
 
