@@ -25,6 +25,7 @@ public final class ConfigReloader {
 
   private final Path file;
   private final String nodeId;
+  private final OverwriteDetector overwriteDetector = new OverwriteDetector();
   private ClusterConfig config;
   private String seenStamp;
   private String loadedStamp;
@@ -37,7 +38,7 @@ public final class ConfigReloader {
     ConfigFile.awaitWriter(file);
     seenStamp = readStamp(file);
     loadedStamp = seenStamp;
-    ConfigFile contents = ConfigFile.readFile(file);
+    ConfigFile contents = readFile();
     config = parseConfig(contents, nodeId);
     if (config.security().usersFile() != null) {
       contents.checkSecuredStart();
@@ -61,10 +62,11 @@ public final class ConfigReloader {
       return Optional.empty();
     }
     try {
-      ConfigFile newFile = ConfigFile.readFile(file);
+      ConfigFile newFile = readFile();
       ClusterConfig newConfig = parseConfig(newFile, nodeId);
       if (!newConfig.equals(config)) {
         newFile.checkChange();
+        overwriteDetector.checkLastText(file);
       }
       if (!getStartupSettings(newConfig).equals(getStartupSettings(config))) {
         throw new ConfigException(
@@ -89,6 +91,12 @@ public final class ConfigReloader {
       }
       return Optional.empty();
     }
+  }
+
+  private ConfigFile readFile() {
+    String text = YamlValue.readText(file);
+    overwriteDetector.recordText(file, text);
+    return ConfigFile.parseText(file, text);
   }
 
   private StartupSettings getStartupSettings(ClusterConfig source) {

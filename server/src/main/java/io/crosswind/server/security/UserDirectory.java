@@ -6,6 +6,7 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.config.ConfigException;
 import io.crosswind.server.config.ConfigFile;
+import io.crosswind.server.config.OverwriteDetector;
 import io.crosswind.server.config.YamlValue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -51,6 +52,7 @@ final class UserDirectory {
 
   private long nextRetryNanos;
   private final UsersHistory history;
+  private final OverwriteDetector overwriteDetector = new OverwriteDetector();
   private String validText = "";
   private String validDigest = "";
   private long loadCount;
@@ -100,6 +102,7 @@ final class UserDirectory {
       ConfigFile.awaitWriter(file);
       fileVersion = readFileVersion(file);
       String text = YamlValue.readText(file);
+      overwriteDetector.recordText(file, text);
       ConfigFile contents = ConfigFile.parseText(file, text);
       loadAccounts(contents, text);
       contents.checkSecuredStart();
@@ -291,9 +294,11 @@ final class UserDirectory {
     String text = "";
     try {
       text = readCompleteText(usersFile, loadError.isEmpty() ? COPY_TIMEOUT : Duration.ZERO);
+      overwriteDetector.recordText(usersFile, text);
       ConfigFile contents = ConfigFile.parseText(usersFile, text);
       if (!text.equals(validText)) {
         contents.checkChange();
+        overwriteDetector.checkLastText(usersFile);
       }
       loadAccounts(contents, text);
       loadError = "";

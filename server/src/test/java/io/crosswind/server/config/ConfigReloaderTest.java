@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConfigReloaderTest {
   private static final String TEXT =
@@ -117,6 +119,36 @@ class ConfigReloaderTest {
 
     await().until(() -> reloader.pollChange().isPresent());
     assertThat(reloader.getConfig().views().getFirst().sql()).contains("emea");
+  }
+
+  @Test
+  void appliesNoMixtureThatAnAbortedCopyLeaves() throws IOException {
+    String padding = "#".repeat(16_384) + "\n";
+    String oldText = MARKED_TEXT.formatted(TEXT.replace("views:", padding + "views:"));
+    String newText = oldText.replace("86400", "60").replace("'eu'", "'emea'");
+    var reloader = new ConfigReloader(Files.writeString(file, oldText), "a");
+
+    Files.writeString(file, newText.substring(0, 16_384), StandardOpenOption.WRITE);
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    assertThat(reloader.pollChange().or(reloader::pollChange).or(reloader::pollChange)).isEmpty();
+
+    assertThat(reloadText(reloader, newText)).isPresent();
+    Path copy = Files.writeString(file.resolveSibling("copy"), newText.replace(" 60", " 70"));
+    Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
+    assertThat(reloader.pollChange().or(reloader::pollChange)).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without an earlier reading, a mixture equals a file that was edited by hand",
+      withExceptions = AssertionError.class)
+  void startsWithNoMixtureThatAnAbortedCopyLeaves() throws IOException {
+    String oldText = MARKED_TEXT.formatted(TEXT.replace("views:", "#".repeat(16_384) + "\nviews:"));
+    String newText = oldText.replace("86400", "60").replace("'eu'", "'emea'");
+    Files.writeString(file, oldText);
+    Files.writeString(file, newText.substring(0, 16_384), StandardOpenOption.WRITE);
+
+    assertThatThrownBy(() -> new ConfigReloader(file, "a")).isInstanceOf(ConfigException.class);
   }
 
   @Test

@@ -353,6 +353,21 @@ class UsersFileTest {
   }
 
   @Test
+  void grantsNothingFromAMixtureThatAnAbortedCopyLeaves() throws IOException {
+    Path file = writeUser(new User("ana", false, List.of()));
+    String oldText = Files.readString(file).replace("# END", "#".repeat(16_384) + "\n# END");
+    var users = new UserDirectory(Files.writeString(file, oldText), Set::of);
+    String newText = oldText.replace("admin: false", "admin: true");
+
+    Files.writeString(file, newText.substring(0, 16_384), StandardOpenOption.WRITE);
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    assertThat(users.getUser("ana").isAdmin()).isFalse();
+
+    Files.writeString(file, newText);
+    assertThat(users.getUser("ana").isAdmin()).isTrue();
+  }
+
+  @Test
   void appliesTheRevocationsOfAFileInAnotherEncoding() throws IOException {
     writeUser(new User("kept", true, List.of()));
     Path file = writeUser(new User("removed", false, List.of()));

@@ -6,6 +6,7 @@ import io.crosswind.testbed.process.TestbedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,10 +58,12 @@ public final class ConfigurationFile {
     root.putAll(cluster.extraConfiguration());
     try {
       // A running node applies only a file with both marker lines.
-      Files.writeString(
-          file,
-          "# BEGIN crosswind\n%s# END crosswind\n"
-              .formatted(new YAMLMapper().writeValueAsString(root)));
+      Path copy =
+          Files.writeString(
+              file.resolveSibling(file.getFileName() + ".new"),
+              "# BEGIN crosswind\n%s# END crosswind\n"
+                  .formatted(new YAMLMapper().writeValueAsString(root)));
+      Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       throw new TestbedException("cannot write " + file, e);
     }
