@@ -13,6 +13,7 @@ import io.crosswind.testbed.fleet.MySqlProduct;
 import io.crosswind.testbed.fleet.MySqlServer;
 import io.crosswind.testbed.fleet.SourceSpec;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -176,15 +177,38 @@ class MySqlConnectionTest {
 
   @Test
   @Order(6)
-  @ExpectedToFail(
-      value = "without the privilege, a stopped replica that is writable looks like a primary",
-      withExceptions = AssertionError.class)
   void refusesAStoppedWritableReplicaWithoutThePrivilege() {
     current.executeSql(
         "SET GLOBAL read_only = 0; REVOKE %s ON *.* FROM reader".formatted(getPrivilege()));
     current.killReaderConnections();
     configureReplication();
     current.killReaderConnections();
+    assertPrivilegeIsRequested();
+  }
+
+  @Test
+  @Order(7)
+  void refusesAWritableReplicaThatIsStoppedAfterARestart() {
+    current.crash();
+    current.start();
+    current.executeSql("STOP REPLICA");
+    current.killReaderConnections();
+    assertPrivilegeIsRequested();
+  }
+
+  @Test
+  @Order(8)
+  @ExpectedToFail(
+      value = "without the privilege, a restarted replica shows the status of a primary",
+      withExceptions = AssertionError.class)
+  void refusesAWritableMySqlReplicaAfterARestart() {
+    assumeTrue(getProduct() == MySqlProduct.MYSQL);
+    current.crash();
+    current.start();
+    assertPrivilegeIsRequested();
+  }
+
+  private void assertPrivilegeIsRequested() {
     var outcome = new AtomicReference<String>();
     waitUntil(() ->
         outcome
@@ -197,12 +221,14 @@ class MySqlConnectionTest {
     return getProduct() == MySqlProduct.MYSQL ? "REPLICATION CLIENT" : "REPLICA MONITOR";
   }
 
-  /** Does not start it. */
+  /** Only a restart starts it, and {@code former} then rejects its login. */
   private void configureReplication() {
+    URI peer = URI.create(former.getReaderUrl());
     current.executeSql(
-        getProduct() == MySqlProduct.MYSQL
-            ? "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1'"
-            : "CHANGE MASTER TO MASTER_HOST = '127.0.0.1'");
+        (getProduct() == MySqlProduct.MYSQL
+                ? "CHANGE REPLICATION SOURCE TO SOURCE_HOST = '%s', SOURCE_PORT = %d"
+                : "CHANGE MASTER TO MASTER_HOST = '%s', MASTER_PORT = %d")
+            .formatted(peer.getHost(), peer.getPort()));
   }
 
   /** The column has another name only while the first import reads the columns. */

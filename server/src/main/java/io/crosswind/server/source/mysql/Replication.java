@@ -4,17 +4,16 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.SqlDialect;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.OptionalDouble;
 
 /** Finds out whether a server is a replica, and how far it is behind. */
 final class Replication {
+  /** Each is 0 on a server that has not been a replica since its start. */
   private static final String SIGNS_SQL =
       """
-      SHOW GLOBAL STATUS WHERE variable_name IN ('Slaves_running', 'Com_replica_start', 'Com_replica_stop');
+      SHOW GLOBAL STATUS WHERE variable_name IN ('Slaves_running', 'Slave_heartbeat_period', 'Com_change_master',
+        'Com_change_replication_source', 'Com_replica_start', 'Com_replica_stop');
       SHOW GLOBAL VARIABLES LIKE 'read_only'\
       """;
 
@@ -58,7 +57,7 @@ final class Replication {
       if (mayBeReplica(connection)) {
         throw new QueryException(
             SqlState.INSUFFICIENT_PRIVILEGE,
-            "the server is read-only or replicates, and its lag cannot be read; grant the account %s ON *.*"
+            "the server is read-only or has been set up as a replica, and its lag cannot be read; grant the account %s ON *.*"
                 .formatted(isMariaDb ? "REPLICA MONITOR" : "REPLICATION CLIENT"));
       }
     }
@@ -77,13 +76,7 @@ final class Replication {
   private static boolean mayBeReplica(MySqlConnection connection) {
     List<List<MySqlConnection.Row>> results = new ArrayList<>();
     connection.executeScript(SIGNS_SQL, results);
-    Map<String, Long> counts = new HashMap<>();
-    results
-        .getFirst()
-        .forEach(row -> counts.put(row.getString(0).toLowerCase(Locale.ROOT), row.getLong(1)));
     return !results.getLast().getFirst().getString(1).equals("OFF")
-        || counts.getOrDefault("slaves_running", 0L) > 0
-        || counts.getOrDefault("com_replica_start", 0L)
-            > counts.getOrDefault("com_replica_stop", 0L);
+        || results.getFirst().stream().anyMatch(row -> Double.parseDouble(row.getString(1)) > 0);
   }
 }
