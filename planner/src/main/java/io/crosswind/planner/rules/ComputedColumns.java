@@ -31,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * expression stays if an operator between it and the scan cannot pass such a column on.
  */
 final class ComputedColumns {
-  private final Function<Scalar, Optional<Definition>> definitionFinder;
+  private final BiFunction<Relation, Scalar, Optional<Definition>> definitionFinder;
   private final VariableAllocator allocator;
   private final Map<TableName, LogicalTable> tables;
 
@@ -70,7 +71,7 @@ final class ComputedColumns {
   }
 
   private ComputedColumns(
-      CatalogQuery query, Function<Scalar, Optional<Definition>> definitionFinder) {
+      CatalogQuery query, BiFunction<Relation, Scalar, Optional<Definition>> definitionFinder) {
     this.definitionFinder = definitionFinder;
     allocator = new VariableAllocator(query.nextVariableId());
     tables = new HashMap<>(query.catalog().tables());
@@ -79,6 +80,12 @@ final class ComputedColumns {
   /** Returns {@code query} with a catalog that has the added columns. */
   static CatalogQuery moveToScans(
       CatalogQuery query, Function<Scalar, Optional<Definition>> definitionFinder) {
+    return moveToScans(query, (_, scalar) -> definitionFinder.apply(scalar));
+  }
+
+  /** {@code definitionFinder} also gets the operator that has the scalar. */
+  static CatalogQuery moveToScans(
+      CatalogQuery query, BiFunction<Relation, Scalar, Optional<Definition>> definitionFinder) {
     var columns = new ComputedColumns(query, definitionFinder);
     Relation relation = Relations.rewrite(query.relation(), columns::rewriteOperator);
     return new CatalogQuery(
@@ -112,13 +119,13 @@ final class ComputedColumns {
               aggregate.calls().stream()
                   .filter(AggregateCall::isWithinGroup)
                   .flatMap(call -> call.arguments().stream())
-                  .noneMatch(this::containsDefinition);
+                  .noneMatch(scalar -> containsDefinition(operator, scalar));
           // A frame's offsets may use no column.
           case Window window ->
               window.listFrames().stream()
                   .flatMap(frame -> Stream.of(frame.start(), frame.end()))
                   .flatMap(bound -> Stream.ofNullable(bound.offset()))
-                  .noneMatch(this::containsDefinition);
+                  .noneMatch(scalar -> containsDefinition(operator, scalar));
           default -> false;
         };
     if (!acceptsColumns) {
@@ -133,12 +140,13 @@ final class ComputedColumns {
           default -> false;
         };
     Relation rewritten =
-        Relations.mapScalars(operator, scalar -> rewriteScalar(scalar, inputs, hasFilter));
+        Relations.mapScalars(
+            operator, scalar -> rewriteScalar(operator, scalar, inputs, hasFilter));
     return Relations.project(Relations.withInputs(rewritten, inputs), operator.columns());
   }
 
-  private boolean containsDefinition(Scalar scalar) {
-    return Scalars.contains(scalar, node -> definitionFinder.apply(node).isPresent());
+  private boolean containsDefinition(Relation operator, Scalar scalar) {
+    return Scalars.contains(scalar, node -> definitionFinder.apply(operator, node).isPresent());
   }
 
   /**
@@ -146,8 +154,9 @@ final class ComputedColumns {
    *
    * @param isGuarded whether a condition can prevent the evaluation of {@code scalar}
    */
-  private Scalar rewriteScalar(Scalar scalar, List<Relation> inputs, boolean isGuarded) {
-    Definition definition = definitionFinder.apply(scalar).orElse(null);
+  private Scalar rewriteScalar(
+      Relation operator, Scalar scalar, List<Relation> inputs, boolean isGuarded) {
+    Definition definition = definitionFinder.apply(operator, scalar).orElse(null);
     if (definition != null && !(isGuarded && definition.canFail())) {
       // The column of another occurrence may have become NULL in an outer join.
       Variable variable = allocator.createVariable(scalar.type());
@@ -160,6 +169,7 @@ final class ComputedColumns {
         scalar,
         operand ->
             rewriteScalar(
+                operator,
                 operand,
                 inputs,
                 isGuarded

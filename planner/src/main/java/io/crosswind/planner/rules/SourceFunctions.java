@@ -73,11 +73,9 @@ public final class SourceFunctions {
     List<Scan> scans = Relations.listScans(query.relation());
     return ComputedColumns.moveToScans(
         query,
-        scalar ->
+        (operator, scalar) ->
             isMovable(scalar)
-                ? scans.stream()
-                    .filter(scan -> scan.columns().containsAll(Scalars.listVariables(scalar)))
-                    .findFirst()
+                ? findScan(operator, scalar, scans)
                     .flatMap(scan ->
                         findDefinition(
                             bindParameters(scalar, parameters), scan, query.catalog(), printer))
@@ -93,8 +91,20 @@ public final class SourceFunctions {
     return !(scalar instanceof Scalar.And)
         && Scalars.contains(scalar, SourceFunctions::isSourceOnlyCall)
         && !Scalars.hasSubquery(scalar)
-        && !Scalars.returnsSet(scalar)
-        && !Scalars.listVariables(scalar).isEmpty();
+        && !Scalars.returnsSet(scalar);
+  }
+
+  /** A constant has a scan only if it is a whole column of that scan's rows, as a mask is. */
+  private static Optional<Scan> findScan(Relation operator, Scalar scalar, List<Scan> scans) {
+    Set<Variable> variables = Scalars.listVariables(scalar);
+    if (!variables.isEmpty()) {
+      return scans.stream().filter(scan -> scan.columns().containsAll(variables)).findFirst();
+    }
+    return operator instanceof Relation.Project
+            && Relations.listScalars(operator).contains(scalar)
+            && Relations.skipRowwiseOperators(operator) instanceof Scan scan
+        ? Optional.of(scan)
+        : Optional.empty();
   }
 
   /** A parameter that means the current time stays, and no source evaluates it. */

@@ -305,6 +305,36 @@ class SourceFunctionTest {
   }
 
   @Test
+  void returnsAConstantGeometryMaskFromAJoinOfTwoSources() throws Exception {
+    assumeTrue(hasPostgis, "PostGIS is not installed");
+    String policy = "  - {table: pins, group: %s, %smasks: {point: \"'POINT(0 0)'\"}}\n";
+    try (TestCluster restricted =
+        TestCluster.startSecuredWithConfig(config ->
+            config.replace("views:\n", "  - {name: pins, source: sales}\nviews:\n")
+                + "policies:\n"
+                + policy.formatted("masked", "")
+                + policy.formatted("filtered", "row_filter: 'id > 1', "))) {
+      restricted
+          .getSource()
+          .executeScript(
+              "sales",
+              "CREATE EXTENSION postgis; CREATE TABLE pins AS SELECT id, ST_MakePoint(id, 1) AS point FROM generate_series(1, 2) id; GRANT SELECT ON pins TO reader");
+      TestPostgres.waitUntil(() -> restricted.runQuery(0, "SELECT count(*) FROM pins").equals("2"));
+      for (String name : List.of("masked", "filtered")) {
+        restricted.runCommand("", "add-group", name, "--grant", "customers,pins");
+        restricted.runCommand(TestCluster.PASSWORD, "add-user", name, "--group", name);
+        try (Connection connection = restricted.connect(0, name)) {
+          assertThat(
+                  queryRows(
+                      connection,
+                      "SELECT id, point FROM customers LEFT JOIN pins USING (id) WHERE id IN (2, 3) ORDER BY id"))
+              .containsExactly("2|0101" + "0".repeat(38), "3|null");
+        }
+      }
+    }
+  }
+
+  @Test
   void callsFunctionInASavedView() throws SQLException {
     try (Connection connection = cluster.connect(0, "root");
         var statement = connection.createStatement()) {
