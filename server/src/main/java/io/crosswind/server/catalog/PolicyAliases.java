@@ -51,12 +51,15 @@ final class PolicyAliases {
 
   private final Map<TableName, SetMultimap<String, String>> formerColumnNames = new HashMap<>();
 
-  /** The PostgreSQL sources that have each table. */
+  /** The sources that have each table. */
   private final SetMultimap<TableIdentity, String> sourcesByTable = HashMultimap.create();
 
   private record Origin(String address, long oid) {}
 
-  /** Equal for all names of one server, and for its standbys. It needs no privilege to read. */
+  /**
+   * Equal for all names of one server, and for its standbys. It needs no privilege to read. A MySQL
+   * table's OID follows from its name.
+   */
   private record TableIdentity(String database, TableName name, long oid) {}
 
   private PolicyAliases(ClusterConfig fileConfig, CatalogInputs inputs, Catalog catalog) {
@@ -83,9 +86,7 @@ final class PolicyAliases {
                 .tableOids()
                 .forEach(id -> {
                   originOids.put(source, id.name(), id.originOids());
-                  if (!id.columnNumbers().isEmpty()) {
-                    sourcesByTable.put(identifyTable(source, id), source);
-                  }
+                  sourcesByTable.put(identifyTable(source, id), source);
                 });
           }
         });
@@ -135,16 +136,29 @@ final class PolicyAliases {
       if (state != null && state.schema() != null) {
         TableName storedName = state.bindings().findTableName(partition).orElse(null);
         addOrigins(name, partition.source(), storedName);
-        state.schema().tableOids().stream()
+        SourceSchema schema = state.schema();
+        schema.tableOids().stream()
             .filter(id -> id.name().equals(storedName))
             .forEach(id -> {
               identities.add(identifyTable(partition.source(), id));
-              id.columnRenames().forEach(rename -> addRename(name, partition, rename));
+              listColumnRenames(schema, id).forEach(rename -> addRename(name, partition, rename));
             });
       }
     }
     identities.forEach(identity ->
         sourcesByTable.get(identity).forEach(source -> addOrigins(name, source, identity.name())));
+  }
+
+  /** A view that is defined anew may show its tables' renamed columns under their new names. */
+  private static Stream<SourceSchema.ColumnRename> listColumnRenames(
+      SourceSchema schema, SourceSchema.TableOid id) {
+    return Stream.concat(
+        schema.tableOids().stream()
+            .filter(each -> each.oid() == id.oid() || id.originOids().contains(each.oid()))
+            .flatMap(each -> each.columnRenames().stream()),
+        schema.nameHistory().columnRenames().stream()
+            .filter(each -> each.table().equals(id.name()))
+            .map(SourceSchema.PossibleColumnRename::rename));
   }
 
   private void addRename(
@@ -194,6 +208,10 @@ final class PolicyAliases {
         id.originOids().forEach(oid -> tablesByOrigin.put(new Origin(address, oid), name));
       }
     }
+    schema.nameHistory().tableRenames().stream()
+        .filter(rename -> rename.formerName().equals(storedName))
+        .flatMap(rename -> sourceOids.getOrDefault(rename.name(), List.of()).stream())
+        .forEach(oid -> tablesByOrigin.put(new Origin(address, oid), name));
     List<Long> oids = storedName == null ? null : sourceOids.get(storedName);
     if (oids == null) {
       missingTablesByAddress.put(address, name);

@@ -6,8 +6,10 @@ import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.source.SourceSchema;
+import io.crosswind.server.source.SourceSchema.AbsentTable;
 import io.crosswind.server.source.SourceSchema.ColumnRename;
 import io.crosswind.server.source.SourceSchema.TableOid;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,6 +27,44 @@ final class RenameHistory {
   private RenameHistory() {}
 
   static SourceSchema recordRenames(SourceSchema previous, SourceSchema imported) {
+    Map<TableName, SourceTable> tables = Maps.uniqueIndex(imported.tables(), SourceTable::name);
+    var finder = new PossibleRenames(previous, imported);
+    List<TableOid> ids = new ArrayList<>();
+    for (TableOid id : compareImports(previous, imported).tableOids()) {
+      AbsentTable returned = finder.findReturnedTable(id).orElse(null);
+      SourceTable table = tables.get(id.name());
+      ids.add(
+          returned == null || table == null
+              ? id
+              : restoreHistory(returned, imported.withTables(List.of(table)), id));
+    }
+    return imported.withHistory(ids, finder.createHistory());
+  }
+
+  /** Compares the only table of {@code imported} with its state before its absence. */
+  private static TableOid restoreHistory(AbsentTable absent, SourceSchema imported, TableOid id) {
+    String source = imported.tables().getFirst().source();
+    var table =
+        new SourceTable(
+            source,
+            absent.id().name(),
+            absent.columns(),
+            List.of(),
+            List.of(),
+            true,
+            0,
+            0,
+            Map.of());
+    TableOid restored =
+        compareImports(
+                imported.withTables(List.of(table)).withTableOids(List.of(absent.id())),
+                imported.withTableOids(List.of(id)))
+            .tableOids()
+            .getFirst();
+    return mergeRenames(restored, List.of(restored, id));
+  }
+
+  private static SourceSchema compareImports(SourceSchema previous, SourceSchema imported) {
     Map<Long, TableOid> previousIds = new HashMap<>();
     previous.tableOids().forEach(id -> previousIds.put(id.oid(), id));
     Map<TableName, SourceTable> previousTables =

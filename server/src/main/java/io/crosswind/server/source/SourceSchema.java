@@ -39,7 +39,8 @@ public record SourceSchema(
     List<TableName> lockedViews,
     List<TableOid> tableOids,
     List<ForeignKey> foreignKeys,
-    List<ExtensionFunction> functions) {
+    List<ExtensionFunction> functions,
+    NameHistory nameHistory) {
 
   /**
    * A table's OID, which stays when it moves to another schema.
@@ -77,8 +78,27 @@ public record SourceSchema(
 
   public record ColumnRename(String formerName, String name) {}
 
-  /** A stored schema may lack the last four components. */
+  /**
+   * What earlier imports saw, and {@link TableOid} cannot record.
+   *
+   * @param absentTables the tables that were dropped or became unreadable, oldest first
+   */
+  public record NameHistory(
+      List<AbsentTable> absentTables,
+      List<PossibleTableRename> tableRenames,
+      List<PossibleColumnRename> columnRenames) {
+    public static final NameHistory EMPTY = new NameHistory(List.of(), List.of(), List.of());
+  }
+
+  public record AbsentTable(TableOid id, List<Column> columns) {}
+
+  public record PossibleTableRename(TableName formerName, TableName name) {}
+
+  public record PossibleColumnRename(TableName table, ColumnRename rename) {}
+
+  /** A stored schema may lack the last five components. */
   public SourceSchema {
+    nameHistory = Objects.requireNonNullElse(nameHistory, NameHistory.EMPTY);
     lockedViews = Objects.requireNonNullElse(lockedViews, List.of());
     tableOids = Objects.requireNonNullElse(tableOids, List.of());
     foreignKeys = Objects.requireNonNullElse(foreignKeys, List.of());
@@ -112,7 +132,8 @@ public record SourceSchema(
         lockedViews,
         tableOids,
         foreignKeys,
-        List.of());
+        List.of(),
+        NameHistory.EMPTY);
   }
 
   /** An {@code OPAQUE} type is a base type, or a range with its own functions. */
@@ -232,10 +253,15 @@ public record SourceSchema(
         lockedViews,
         tableOids,
         foreignKeys,
-        functions);
+        functions,
+        nameHistory);
   }
 
   public SourceSchema withTableOids(List<TableOid> newTableOids) {
+    return withHistory(newTableOids, nameHistory);
+  }
+
+  public SourceSchema withHistory(List<TableOid> newTableOids, NameHistory newNameHistory) {
     return new SourceSchema(
         majorVersion,
         encoding,
@@ -249,7 +275,8 @@ public record SourceSchema(
         lockedViews,
         newTableOids,
         foreignKeys,
-        functions);
+        functions,
+        newNameHistory);
   }
 
   /** Takes the definition of each locked view from {@code previous}, if the view is unchanged. */
@@ -283,7 +310,8 @@ public record SourceSchema(
         missingViews,
         tableOids,
         foreignKeys,
-        functions);
+        functions,
+        nameHistory);
   }
 
   /**
@@ -304,7 +332,8 @@ public record SourceSchema(
         lockedViews,
         tableOids,
         foreignKeys,
-        functions);
+        functions,
+        nameHistory);
   }
 
   public Optional<SourceTable> findTable(TableName name) {

@@ -1,5 +1,6 @@
 package io.crosswind.server.catalog;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosswind.planner.schema.Column;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RenameHistoryTest {
@@ -47,9 +50,6 @@ class RenameHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the previous import has the history",
-      withExceptions = AssertionError.class)
   void historySurvivesAnImportWithoutTheTable() {
     SourceSchema imported = createSchema(List.of(createId(OTHER, 1, 1, 2)), "email");
     SourceSchema renamed =
@@ -60,6 +60,45 @@ class RenameHistoryTest {
             renamed, imported.withTables(List.of()).withTableOids(List.of()));
 
     assertThat(RenameHistory.recordRenames(unreadable, imported)).isEqualTo(renamed);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "id card note, id old note card, old",
+    "id card note, id old card note, old",
+    "id card note, id card old note, old",
+    "id card note, id note card, note",
+    "id card note, id card note added, ''",
+    "id card note, added id card note, ''",
+    "id card note, card note, ''",
+    "id pin card, id old_pin old pin card, old"
+  })
+  void infersTheNewNamesOfAColumnWithoutIdentity(
+      String previousNames, String names, String expectedNames) {
+    assertThat(
+            PossibleRenames.inferRenames(createColumns(previousNames), createColumns(names))
+                .stream()
+                .filter(rename -> rename.formerName().equals("card"))
+                .map(SourceSchema.ColumnRename::name)
+                .collect(joining(" ")))
+        .isEqualTo(expectedNames);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the definitions equal those before and after an ADD COLUMN",
+      withExceptions = AssertionError.class)
+  void infersARenameThatMovesAColumnAndRefillsItsPosition() {
+    assertThat(
+            PossibleRenames.inferRenames(
+                createColumns("id card note"), createColumns("id card note old")))
+        .contains(new SourceSchema.ColumnRename("card", "old"));
+  }
+
+  private static List<Column> createColumns(String names) {
+    return Stream.of(names.split(" ", -1))
+        .map(name -> new Column(name, ValueType.of("text"), false))
+        .toList();
   }
 
   private static SourceSchema.TableOid createId(
@@ -85,10 +124,7 @@ class RenameHistoryTest {
   }
 
   private static SourceTable createTable(TableName name, String secondColumn) {
-    List<Column> columns =
-        Stream.of("id", secondColumn)
-            .map(column -> new Column(column, ValueType.of("text"), false))
-            .toList();
+    List<Column> columns = createColumns("id " + secondColumn);
     return new SourceTable("s", name, columns, List.of(), List.of(), true, 0, 0, Map.of());
   }
 }

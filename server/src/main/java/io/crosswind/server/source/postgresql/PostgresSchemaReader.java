@@ -141,7 +141,8 @@ record PostgresSchemaReader(
             clockViews.listLockedViews(),
             parseRows(results.get(7), SourceSchema.TableOid.class),
             parseRows(results.get(8), ForeignKey.class),
-            parseRows(results.get(9), ExtensionFunction.class));
+            parseRows(results.get(9), ExtensionFunction.class),
+            SourceSchema.NameHistory.EMPTY);
     SchemaDigest digest = parseDigest(results.get(10));
     // Privileges are read from the latest catalog, and not from the snapshot.
     boolean hasSameTables =

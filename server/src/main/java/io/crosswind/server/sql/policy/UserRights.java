@@ -148,7 +148,7 @@ public record UserRights(User user, CatalogPolicies catalog, boolean hasHadPolic
         if (!maskedNames.isEmpty() && !policy.masks().containsKey(column.name())) {
           throw new QueryException(
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-              "a policy of table \"%s\" is invalid: the masked column \"%s\" was renamed to \"%s\", which needs a mask too"
+              "a policy of table \"%s\" is invalid: the masked column \"%s\" may have been renamed to \"%s\", which needs a mask too; the column's own name as its mask shows its values"
                   .formatted(table.name(), Collections.min(maskedNames), column.name()));
         }
       }

@@ -290,6 +290,14 @@ class ConfiguredViewTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "as in PostgreSQL, a whole row has its table's current columns",
+      withExceptions = AssertionError.class)
+  void comparisonOfWholeRowsNeverLosesAColumn() {
+    checkFailureAfterMigration("SELECT count(DISTINCT o.*) FROM orders o");
+  }
+
+  @Test
   void wildcardOfOneColumnNeverBindsToAnotherColumn() {
     try (LocalDatabase database = LocalFixtures.startDatabase(directory)) {
       database.installCatalog(

@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -423,14 +424,68 @@ class PolicyGuardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a new view has no history of its columns",
-      withExceptions = AssertionError.class)
   void columnThatIsRenamedBelowARecreatedViewKeepsItsMask() throws IOException {
     assertSecretStaysHidden(
         "faxes",
         "TABLE faxes",
         "DROP VIEW faxes; ALTER TABLE stored_faxes RENAME number TO old_number; ALTER TABLE stored_faxes ADD number text, ADD marker int DEFAULT 1; CREATE VIEW faxes AS TABLE stored_faxes");
+  }
+
+  @Test
+  void columnThatIsRenamedBelowAReplacedViewKeepsItsMask() throws IOException {
+    assertSecretStaysHidden(
+        "pagers",
+        "TABLE pagers",
+        "ALTER TABLE stored_pagers RENAME number TO old_number; ALTER TABLE stored_pagers ADD number text; CREATE OR REPLACE VIEW pagers AS SELECT number, 1 AS marker, old_number FROM stored_pagers");
+  }
+
+  @Test
+  void columnThatIsRenamedWhileItIsUnreadableKeepsItsMask() throws IOException {
+    Consumer<String> executor = sql -> cluster.getSource().executeScript("postgres", sql);
+    executor.accept(
+        "CREATE ROLE limited LOGIN; CREATE TABLE badges AS SELECT 'secret' AS number; GRANT SELECT ON badges TO limited");
+    String source =
+        "  - {name: limited, region: r0, url: 'postgresql://limited@127.0.0.1:%d/postgres'}\n"
+            .formatted(cluster.getSource().getPort());
+    try {
+      updateConfig(text ->
+          text.replace("\nsources:\n", "\nsources:\n" + source)
+              .replace(CLAIMS_ENTRY, CLAIMS_ENTRY + "  - {name: badges, source: limited}\n")
+              .replace(
+                  CLAIMS_POLICY,
+                  CLAIMS_POLICY + "  - {table: badges, group: eu, masks: {number: NULL}}\n"));
+      waitUntil(() -> runQuery("ana", "TABLE badges").equals("null"));
+      executor.accept("REVOKE SELECT ON badges FROM limited");
+      waitUntil(() -> runQuery("root", "TABLE limited.badges").contains("42P01"));
+
+      executor.accept(
+          "ALTER TABLE badges RENAME number TO old_number; ALTER TABLE badges ADD number text; GRANT SELECT ON badges TO limited");
+      waitUntil(() -> runQuery("root", "SELECT old_number FROM badges").equals("secret"));
+
+      assertThat(runQuery("ana", "TABLE badges")).contains("55000", "needs a mask too");
+    } finally {
+      updateConfig(text -> text);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "as in PostgreSQL's row security, a filter runs in the session's time zone",
+      withExceptions = AssertionError.class)
+  void timeZoneOfASessionRevealsNoRow() throws Exception {
+    String policy =
+        "  - {table: cases, group: eu, row_filter: \"to_timestamp(id)::date < '1970-01-01'\"}\n";
+    try (Connection connection = cluster.connect(0, "ana");
+        var statement = connection.createStatement()) {
+      updateConfig(text -> text.replace(CLAIMS_POLICY, policy));
+      statement.execute("SET TimeZone = 'UTC'");
+      List<String> expectedRows = queryRows(connection, "SELECT count(*) FROM cases");
+      statement.execute("SET TimeZone = 'America/New_York'");
+
+      assertThat(queryRows(connection, "SELECT count(*) FROM cases")).isEqualTo(expectedRows);
+    } finally {
+      updateConfig(text -> text);
+    }
   }
 
   /** Masks a source's view, and runs {@code migrationSql}, which must give it a column marker. */

@@ -1,0 +1,190 @@
+package io.crosswind.server.catalog;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import io.crosswind.planner.schema.Column;
+import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.SqlDialect;
+import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.source.SourceSchema;
+import io.crosswind.server.source.SourceSchema.AbsentTable;
+import io.crosswind.server.source.SourceSchema.ColumnRename;
+import io.crosswind.server.source.SourceSchema.NameHistory;
+import io.crosswind.server.source.SourceSchema.PossibleColumnRename;
+import io.crosswind.server.source.SourceSchema.PossibleTableRename;
+import io.crosswind.server.source.SourceSchema.TableOid;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Infers renames from the definitions of tables that have no lasting identity: those of MySQL, and
+ * those that are created anew. A false match only makes a policy refuse a query. See
+ * journal/bugs/bug-masks-without-identity.md.
+ */
+final class PossibleRenames {
+  private static final int MAX_ABSENT_TABLE_COUNT = 1_000;
+
+  /** Among more tables with equal columns, a new name must contain its former one. */
+  private static final int MAX_CANDIDATE_COUNT = 16;
+
+  private final SourceSchema previous;
+  private final SourceSchema imported;
+  private final Map<TableName, SourceTable> previousTables;
+  private final Map<TableName, TableOid> previousIds;
+  private final Set<Long> previousOids;
+  private final Map<Long, AbsentTable> absentTablesByOid = new HashMap<>();
+  private final Map<TableName, AbsentTable> absentTablesByName = new HashMap<>();
+
+  PossibleRenames(SourceSchema previous, SourceSchema imported) {
+    this.previous = previous;
+    this.imported = imported;
+    previousTables = Maps.uniqueIndex(previous.tables(), SourceTable::name);
+    previousIds = Maps.uniqueIndex(previous.tableOids(), TableOid::name);
+    previousOids = listOids(previous);
+    for (AbsentTable absent : previous.nameHistory().absentTables()) {
+      absentTablesByOid.put(absent.id().oid(), absent);
+      absentTablesByName.put(absent.id().name(), absent);
+    }
+  }
+
+  /** Returns the record of {@code id}, or of its name, from before its absence. */
+  Optional<AbsentTable> findReturnedTable(TableOid id) {
+    return Optional.ofNullable(absentTablesByOid.get(id.oid()))
+        .or(() ->
+            Optional.ofNullable(absentTablesByName.get(id.name()))
+                .filter(
+                    _ -> !previousIds.containsKey(id.name()) && !previousOids.contains(id.oid())));
+  }
+
+  NameHistory createHistory() {
+    Map<TableName, SourceTable> tables = Maps.uniqueIndex(imported.tables(), SourceTable::name);
+    List<AbsentTable> absentTables = listAbsentTables();
+    Set<TableName> knownNames = new HashSet<>(tables.keySet());
+    absentTables.forEach(absent -> knownNames.add(absent.id().name()));
+    ListMultimap<List<String>, TableName> namesByColumns = ArrayListMultimap.create();
+    if (imported.environment().dialect() != SqlDialect.POSTGRESQL) {
+      previous.tables().forEach(each -> namesByColumns.put(listNames(each.columns()), each.name()));
+      for (AbsentTable absent : previous.nameHistory().absentTables()) {
+        namesByColumns.put(listNames(absent.columns()), absent.id().name());
+      }
+    }
+    NameHistory history = previous.nameHistory();
+    var earlierTables = Multimaps.index(history.tableRenames(), PossibleTableRename::name);
+    var earlierColumns = Multimaps.index(history.columnRenames(), PossibleColumnRename::table);
+    Set<PossibleTableRename> tableRenames = new LinkedHashSet<>(history.tableRenames());
+    Set<PossibleColumnRename> columnRenames = new LinkedHashSet<>(history.columnRenames());
+    for (TableOid id : imported.tableOids()) {
+      SourceTable table = tables.get(id.name());
+      List<Column> previousColumns = findPreviousColumns(id.name());
+      if (table == null || listNames(previousColumns).equals(listNames(table.columns()))) {
+        continue;
+      }
+      List<TableName> candidates = namesByColumns.get(listNames(table.columns()));
+      for (TableName name : candidates) {
+        if (candidates.size() <= MAX_CANDIDATE_COUNT || id.name().name().contains(name.name())) {
+          tableRenames.add(new PossibleTableRename(name, id.name()));
+          earlierTables
+              .get(name)
+              .forEach(
+                  each -> tableRenames.add(new PossibleTableRename(each.formerName(), id.name())));
+        }
+      }
+      if (hasColumnIdentity(id)) {
+        continue;
+      }
+      for (ColumnRename rename : inferRenames(previousColumns, table.columns())) {
+        columnRenames.add(new PossibleColumnRename(id.name(), rename));
+        earlierColumns.get(id.name()).stream()
+            .map(PossibleColumnRename::rename)
+            .filter(earlier -> earlier.name().equals(rename.formerName()))
+            .map(earlier -> new ColumnRename(earlier.formerName(), rename.name()))
+            .forEach(chained -> columnRenames.add(new PossibleColumnRename(id.name(), chained)));
+      }
+    }
+    return new NameHistory(
+        absentTables,
+        tableRenames.stream().filter(each -> knownNames.contains(each.name())).toList(),
+        columnRenames.stream().filter(each -> knownNames.contains(each.table())).toList());
+  }
+
+  private List<AbsentTable> listAbsentTables() {
+    List<AbsentTable> absentTables = new ArrayList<>(previous.nameHistory().absentTables());
+    for (TableOid id : previous.tableOids()) {
+      SourceTable table = previousTables.get(id.name());
+      if (table != null) {
+        absentTables.add(new AbsentTable(id, table.columns()));
+      }
+    }
+    Set<Long> oids = listOids(imported);
+    absentTables.removeIf(absent -> oids.contains(absent.id().oid()));
+    return List.copyOf(
+        absentTables.subList(
+            Math.max(0, absentTables.size() - MAX_ABSENT_TABLE_COUNT), absentTables.size()));
+  }
+
+  private List<Column> findPreviousColumns(TableName name) {
+    return Optional.ofNullable(previousTables.get(name))
+        .map(SourceTable::columns)
+        .or(() -> Optional.ofNullable(absentTablesByName.get(name)).map(AbsentTable::columns))
+        .orElse(List.of());
+  }
+
+  private boolean hasColumnIdentity(TableOid id) {
+    return !id.columnNumbers().isEmpty()
+        && Optional.ofNullable(previousIds.get(id.name()))
+            .or(() -> Optional.ofNullable(absentTablesByName.get(id.name())).map(AbsentTable::id))
+            .filter(namesake -> namesake.oid() == id.oid())
+            .isPresent();
+  }
+
+  /**
+   * A renamed column keeps its position or its type. If its name has not moved, it is beside the
+   * new column of that name.
+   */
+  static List<ColumnRename> inferRenames(List<Column> previousColumns, List<Column> columns) {
+    List<String> previousNames = listNames(previousColumns);
+    List<String> names = listNames(columns);
+    List<String> previousOrder = previousNames.stream().filter(names::contains).toList();
+    List<String> order = names.stream().filter(previousNames::contains).toList();
+    List<ColumnRename> renames = new ArrayList<>();
+    // The number of remaining names before the column.
+    int keptCount = 0;
+    for (int index = 0; index < columns.size(); index++) {
+      Column column = columns.get(index);
+      boolean isAdded = !previousNames.contains(column.name());
+      for (int formerIndex = 0; formerIndex < previousColumns.size(); formerIndex++) {
+        Column former = previousColumns.get(formerIndex);
+        if (formerIndex != index && !(isAdded && former.type().equals(column.type()))) {
+          continue;
+        }
+        int rank = order.indexOf(former.name());
+        boolean hasMoved = rank != previousOrder.indexOf(former.name());
+        boolean isBeside = rank == keptCount - 1 || rank == keptCount;
+        if (isAdded
+            ? formerIndex == index || rank < 0 || hasMoved || isBeside
+            : hasMoved && !former.name().equals(column.name())) {
+          renames.add(new ColumnRename(former.name(), column.name()));
+        }
+      }
+      keptCount += isAdded ? 0 : 1;
+    }
+    return renames;
+  }
+
+  private static Set<Long> listOids(SourceSchema schema) {
+    return schema.tableOids().stream().map(TableOid::oid).collect(Collectors.toSet());
+  }
+
+  private static List<String> listNames(List<Column> columns) {
+    return columns.stream().map(Column::name).toList();
+  }
+}
