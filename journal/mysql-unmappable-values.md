@@ -48,5 +48,14 @@ An earlier run had 20 and 27 ms for the key, over 40 queries, and 368 and 265 ms
 | An aggregate above a barrier that a node filters | 92.4 (max 147.7) | 109.6 (max 119.5) |
 | A row by its key, through HTTP | 17.4 | 18.3 |
 
-**Open.** A condition that a node evaluates inside a barrier still compares the marker of an impossible date. Checking before that condition would make errors depend on hidden rows again.
-A top-N over a row filter that spans two sources reads all matching rows.
+## Later changes
+
+Markers now [encode their digits](bugs/bug-mysql-impossible-date-comparisons.md), so nodes compare and join on them. They [pass unions and groupings](bugs/bug-mysql-hidden-rows-below-unions.md), and are checked [above a grouping or `LIMIT`](bugs/bug-mysql-row-filter-pushdown.md).
+
+**Open.** A partition's guard (23514) still runs at the source, so it can fail for a hidden row; `MySqlSourceTest.raisesNoErrorForAHiddenRowOutsideItsPartition` is the expected failure. These options were examined, and none was built:
+
+| Option | Objection |
+|---|---|
+| A marker in the partition column | The row filter would read the marker instead of the value, and silently drop a visible row. |
+| A flag column, checked above the barrier | Co-located joins and partition-wise groupings rely on the guard. Below the check they would lose or split a misplaced row without an error. |
+| A guard over the whole table, which no condition can steer | A full scan for each restricted query. |

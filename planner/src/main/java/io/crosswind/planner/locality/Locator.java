@@ -96,7 +96,7 @@ public final class Locator {
   /**
    * Returns the conjuncts of a weaker {@code condition} that the sources of {@code input} evaluate.
    */
-  List<Scalar> listImpliedConditions(Relation input, Scalar condition) {
+  public List<Scalar> listImpliedConditions(Relation input, Scalar condition) {
     return findLocation(input).stream()
         .flatMap(location -> location.sources().stream())
         .flatMap(source -> dialect.findImpliedCondition(condition, source).stream())

@@ -75,12 +75,12 @@ public final class LogicalQuery implements Capabilities {
         original == null ? new VariableAllocator(request.nextVariableId()) : original.allocator;
     if (original == null) {
       Relation unchecked = Normalizer.normalize(request, allocator);
-      Predicate<Relation> isAtSource = createLocator(unchecked, this::isPushdownEnabled)::isLocal;
+      Locator uncheckedLocator = createLocator(unchecked, this::isPushdownEnabled);
       deferringTables =
           DeferredErrors.listDeferringTables(
-              request.relation(), unchecked, request.catalog(), isAtSource);
+              request.relation(), unchecked, request.catalog(), uncheckedLocator);
       normalized =
-          DeferredErrors.addChecks(unchecked, request.catalog(), deferringTables, isAtSource);
+          DeferredErrors.addChecks(unchecked, request.catalog(), deferringTables, uncheckedLocator);
     } else {
       deferringTables = original.deferringTables;
       normalized = original.normalized;
@@ -132,15 +132,13 @@ public final class LogicalQuery implements Capabilities {
                     && canJoinHiddenRowsAtNodes());
   }
 
-  /**
-   * A join inside a barrier stays at a MySQL source if that raises errors for the rows it sends.
-   */
+  /** A join inside a barrier stays at a MySQL source if a node would see unmappable values. */
   private boolean canJoinHiddenRowsAtNodes() {
     Locator withoutJoins =
         createLocator(normalized, each -> !(each instanceof Join) && isPushdownEnabled(each));
-    return deferringTables.containsAll(
-        DeferredErrors.listDeferringTables(
-            request.relation(), normalized, request.catalog(), withoutJoins::isLocal));
+    return DeferredErrors.listDeferringTables(
+            request.relation(), normalized, request.catalog(), withoutJoins)
+        .isEmpty();
   }
 
   private Locator createLocator(Relation query, Predicate<Relation> isAllowed) {

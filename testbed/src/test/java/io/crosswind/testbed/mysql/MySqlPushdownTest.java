@@ -1,6 +1,7 @@
 package io.crosswind.testbed.mysql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.crosswind.testbed.client.JdbcClient;
@@ -21,7 +22,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What a source evaluates depends neither on its indexes and optimizer, nor on the rows that a
@@ -58,8 +58,13 @@ class MySqlPushdownTest {
       INSERT INTO staff SELECT n, IF(n % 2, 'east', 'hq'), 1000 + n, IF(n = 4, '0000-00-00', IF(n = 1, '2020-01-01', '2024-05-05')),
         IF(n = 4, '0000-00-00', '2024-05-05'), IF(n = 4, 'a\\0b', 'a') FROM numbers;
       CREATE TABLE managers (branch VARCHAR(9), login VARCHAR(9)); INSERT INTO managers VALUES ('east', 'ana'), ('hq', 'bob');
-      CREATE TABLE impossible (id INT, day DATE); INSERT INTO impossible VALUES (1, '2024-02-30');
-      ANALYZE TABLE names, levels, orders, recalls, codes, parcels, staff;
+      CREATE TABLE impossible (id INT, day DATE, stamp DATETIME(6));
+      INSERT INTO impossible VALUES (1, '2024-02-30', '2024-02-30 10:00'), (2, '2024-02-31', '2024-02-30'), (3, '2024-03-00', '2024-03-00'),
+        (4, '2024-00-10', '2024-01-00'), (5, '0000-00-00', '0000-01-05'), (6, '2024-02-29', '2024-02-29 23:59:59.999999'),
+        (7, '2024-03-01', '2024-02-31'), (8, NULL, '2024-03-01'), (9, '2023-12-31', '2024-01-01');
+      CREATE TABLE sales (id INT PRIMARY KEY, branch VARCHAR(9), amount INT, day DATE);
+      INSERT INTO sales SELECT a.n * 900 + b.n, IF(b.n % 2, 'east', 'hq'), 1, '2024-01-01' FROM numbers a, numbers b WHERE a.n < 100;
+      ANALYZE TABLE sales, names, levels, orders, recalls, codes, parcels, staff;
       """;
 
   /** The gateway's connections must not inherit these. */
@@ -190,7 +195,7 @@ class MySqlPushdownTest {
         "SELECT extract(dow FROM d) FROM (SELECT date '2024-01-01' AS d FROM my.items UNION ALL SELECT hired FROM my.staff) u",
         "SELECT count(*) FROM (SELECT date_trunc('week', hired) FROM my.staff GROUP BY 1) weeks",
         "SELECT * FROM (SELECT d FROM (SELECT hired FROM my.staff WHERE lower(branch) = 'hq' OFFSET 0) s, unnest(ARRAY[hired]) d OFFSET 0) v",
-        "SELECT * FROM (SELECT s.note FROM my.staff s JOIN pg.managers m ON m.branch = s.branch AND s.hired > m.since WHERE s.salary < 1010 OFFSET 0) v",
+        "SELECT * FROM (SELECT s.hired FROM my.staff s JOIN pg.managers m ON m.branch = s.branch AND s.hired < m.since WHERE s.salary < 1010 OFFSET 0) v",
         "SELECT count(*) FROM my.staff WHERE extract(year FROM hired) < 2021",
         "SELECT id FROM my.items i WHERE EXISTS (SELECT FROM my.staff s WHERE s.id = i.id AND extract(year FROM s.hired) < 2021)",
         "SELECT count(*) FROM (SELECT * FROM my.staff WHERE extract(epoch FROM hired) < 0 OFFSET 0) s",
@@ -252,15 +257,118 @@ class MySqlPushdownTest {
         .startsWith("22008");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a filter on a node compares the marker of 2024-02-30, which is before all dates",
-      withExceptions = AssertionError.class)
-  void comparesAnImpossibleDateByItsDigitsInsideABarrier() {
+  /** The expected IDs are the server's own answer to the condition. */
+  @ParameterizedTest
+  @ValueSource(strings = {"<", "<=", "=", "<>", ">=", ">"})
+  void comparesAnImpossibleDateByItsDigitsInsideABarrier(String comparator) throws SQLException {
+    for (String template :
+        List.of(
+            "day ? '2024-02-29'",
+            "date '2024-03-01' ? day",
+            "day ? '2024-01-01'",
+            "day ? timestamp '2024-02-29 12:00:00'",
+            "stamp ? '2024-02-29 23:59:59.999999'",
+            "stamp ? '2024-03-01'",
+            "day ? stamp")) {
+      String condition = template.replace("?", comparator);
+      assertThat(
+              executeWithoutPushdown(
+                  "SELECT coalesce(sum(1 << id), 0) FROM (SELECT id FROM my.impossible WHERE %s OFFSET 0) v"
+                      .formatted(condition)))
+          .as(condition)
+          .isEqualTo(
+              Long.toString(
+                  fixture.server.queryLong(
+                      "SELECT SUM(1 << id) FROM impossible WHERE " + condition)));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          WHERE coalesce(day, '2024-03-01') >= '2024-03-01'                      | 7,8
+          WHERE day > ALL (ARRAY[date '2024-02-29'])                             | 1,2,3,7
+          WHERE i.day > (SELECT day FROM leap)                                   | 1,2,3,7
+          JOIN leap ON i.day > leap.day                                          | 1,2,3,7
+          JOIN leap USING (day)                                                  | 6
+          WHERE NOT EXISTS (SELECT FROM leap WHERE i.day <= leap.day)            | 1,2,3,7,8
+          """)
+  void comparesAnImpossibleDateWithOtherExpressions(String clause, String expectedIds)
+      throws SQLException {
     assertThat(
-            fixture.executeQuery(
-                "SELECT * FROM (SELECT id FROM my.impossible WHERE (day > '2024-01-15' OR md5(id::text) = '') OFFSET 0) v"))
-        .matches("(?s)1|22008.*");
+            executeWithoutPushdown(
+                ("WITH leap AS MATERIALIZED (SELECT max(since) + 8825 AS day FROM pg.managers)"
+                        + " SELECT string_agg(id::text, ',' ORDER BY id) FROM (SELECT id FROM my.impossible i %s OFFSET 0) v")
+                    .formatted(clause)))
+        .isEqualTo(expectedIds);
+  }
+
+  private String executeWithoutPushdown(String sql) throws SQLException {
+    try (Connection connection = fixture.openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET crosswind.disabled_rewrites = 'filter_pushdown'");
+      return MySqlFixture.executeQuery(
+          new JdbcClient(() -> connection, 1, Duration.ofSeconds(90)), sql);
+    }
+  }
+
+  @Test
+  void comparesAnImpossibleDateBesideAFunctionCall() {
+    for (String condition :
+        List.of(
+            "day > '2024-01-15' OR md5(id::text) = ''",
+            "day >= timestamptz '2024-02-29 12:00+00' + random() * interval '1 s'")) {
+      String sql = "SELECT * FROM (SELECT id FROM my.impossible WHERE %s OFFSET 0) v WHERE id = %d";
+      assertThat(fixture.executeQuery(sql.formatted(condition, 1))).isEqualTo("1");
+      assertThat(fixture.executeQuery(sql.formatted(condition, 4))).isEmpty();
+    }
+  }
+
+  @Test
+  void failsIfAFunctionOfAnImpossibleDateSelectsItsRow() {
+    String sql =
+        "SELECT id FROM (SELECT id FROM my.impossible WHERE to_char(day, 'YYYY-MM') = '%s' OFFSET 0) v";
+    assertThat(fixture.executeQuery(sql.formatted("2024-03"))).startsWith("22008");
+    assertThat(fixture.executeQuery(sql.formatted("2023-12"))).isEqualTo("9");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT * FROM my.staff",
+        "SELECT 0 AS id, '' AS branch, 0 AS salary, date '2024-01-01' AS hired, NULL AS seen, '' AS note FROM my.towns UNION ALL TABLE my.staff",
+        "TABLE my.staff UNION SELECT 0, branch, 0, since, NULL, login FROM pg.managers",
+        "SELECT *, rank() OVER (ORDER BY salary) FROM my.staff"
+      })
+  void raisesNoErrorForAHiddenRowBelowASetOperationOrGrouping(String input) {
+    String sql =
+        "SELECT hired, note FROM (SELECT s.* FROM (%s) s WHERE lower(branch) IN (SELECT branch FROM pg.managers WHERE login = '%s') OFFSET 0) v WHERE salary = 1004";
+    assertThat(fixture.executeQuery(sql.formatted(input, "ana"))).isEmpty();
+    assertThat(fixture.executeQuery(sql.formatted(input, "bob")))
+        .matches("(?s)220(08|21).*staff.*");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "SELECT branch, sum(amount) FROM ROWS GROUP BY 1; SUM(; east|45000",
+        "SELECT id, day FROM ROWS ORDER BY id LIMIT 1; ORDER BY t1.`id` LIMIT; 1|2024-01-01"
+      })
+  void pushesDownThroughARowFilterOfTwoSources(
+      String template, String expectedClause, String expectedRows) {
+    String sql =
+        template.replace(
+            "ROWS",
+            "(SELECT * FROM my.sales WHERE branch IN (SELECT branch FROM pg.managers WHERE login = 'ana') OFFSET 0) s");
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(
+            () -> assertThat(fixture.executeQuery("EXPLAIN " + sql)).contains(expectedClause));
+    assertThat(fixture.executeQuery(sql)).isEqualTo(expectedRows);
   }
 
   private static List<String> sortLines(String text) {

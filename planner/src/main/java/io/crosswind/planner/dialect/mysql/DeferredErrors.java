@@ -6,12 +6,18 @@ import com.google.common.collect.Sets;
 import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.Leakproofness;
 import io.crosswind.planner.algebra.Relation;
+import io.crosswind.planner.algebra.Relation.Aggregate;
+import io.crosswind.planner.algebra.Relation.DistinctOn;
 import io.crosswind.planner.algebra.Relation.Filter;
 import io.crosswind.planner.algebra.Relation.Join;
 import io.crosswind.planner.algebra.Relation.JoinKind;
 import io.crosswind.planner.algebra.Relation.Limit;
 import io.crosswind.planner.algebra.Relation.Project;
 import io.crosswind.planner.algebra.Relation.Scan;
+import io.crosswind.planner.algebra.Relation.SetOperation;
+import io.crosswind.planner.algebra.Relation.SetOperator;
+import io.crosswind.planner.algebra.Relation.Sort;
+import io.crosswind.planner.algebra.Relation.Window;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Routine;
 import io.crosswind.planner.algebra.Scalar;
@@ -20,13 +26,16 @@ import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.dataflow.Orderings;
 import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.locality.Locator;
 import io.crosswind.planner.plan.JavaFunction;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,27 +58,31 @@ public final class DeferredErrors {
   /** A Unicode noncharacter. */
   private static final String TEXT_MARKER = "\ufdd0";
 
-  /** No date of MySQL is before the year 1, and a zero date sorts below all others. */
-  private static final String DATE_MARKER = "4321-01-23";
-
   private static final Routine LIKE = Routine.ofOperator("~~", "textlike", "text", "text");
 
-  /** The logical table of a column that may hold a marker, and the marker's error. */
-  private record Origin(TableName table, QueryError error) {}
+  /** The logical tables of a column that may hold a marker, and the marker's error. */
+  private record Origin(Set<TableName> tables, QueryError error) {
+    Origin merge(Origin other) {
+      return new Origin(
+          Set.copyOf(Sets.union(tables, other.tables)),
+          error.equals(other.error)
+              ? error
+              : QueryError.of(error.sqlState(), error.message() + ", or " + other.error.message()));
+    }
+  }
 
   /** A subtree, and those of its columns that no check has seen yet. */
   private record Rewritten(Relation relation, Map<Variable, Origin> uncheckedColumns) {}
 
   private final Catalog catalog;
   private final Predicate<TableName> isDeferring;
-  private final Predicate<Relation> isAtSource;
+  private final Locator locator;
   private final Set<TableName> exposedTables = new HashSet<>();
 
-  private DeferredErrors(
-      Catalog catalog, Predicate<TableName> isDeferring, Predicate<Relation> isAtSource) {
+  private DeferredErrors(Catalog catalog, Predicate<TableName> isDeferring, Locator locator) {
     this.catalog = catalog;
     this.isDeferring = isDeferring;
-    this.isAtSource = isAtSource;
+    this.locator = locator;
   }
 
   /**
@@ -78,12 +91,12 @@ public final class DeferredErrors {
    * @param analyzed {@code query} before any rule
    */
   public static Set<TableName> listDeferringTables(
-      Relation analyzed, Relation query, Catalog catalog, Predicate<Relation> isAtSource) {
+      Relation analyzed, Relation query, Catalog catalog, Locator locator) {
     if (Relations.listScans(query).stream()
         .allMatch(scan -> listNativeTables(catalog, scan).isEmpty())) {
       return Set.of();
     }
-    var finder = new DeferredErrors(catalog, _ -> true, isAtSource);
+    var finder = new DeferredErrors(catalog, _ -> true, locator);
     var _ = finder.rewriteOperator(query, /* isInBarrier= */ false);
     finder.exposedTables.retainAll(listRestrictedTables(analyzed));
     return Set.copyOf(finder.exposedTables);
@@ -121,14 +134,11 @@ public final class DeferredErrors {
 
   /** Adds a check for each date and text of each scan of {@code deferringTables}. */
   public static Relation addChecks(
-      Relation query,
-      Catalog catalog,
-      Set<TableName> deferringTables,
-      Predicate<Relation> isAtSource) {
+      Relation query, Catalog catalog, Set<TableName> deferringTables, Locator locator) {
     return deferringTables.isEmpty()
         ? query
         : checkAllColumns(
-            new DeferredErrors(catalog, deferringTables::contains, isAtSource)
+            new DeferredErrors(catalog, deferringTables::contains, locator)
                 .rewriteOperator(query, /* isInBarrier= */ false));
   }
 
@@ -137,71 +147,127 @@ public final class DeferredErrors {
     return text.contains("\0") ? text.replace("\0", TEXT_MARKER) : text + TEXT_MARKER;
   }
 
-  /** Returns the text that replaces an invalid value of the temporal {@code kind}. */
-  public static String getTimeMarker(ValueKind kind) {
-    return switch (kind) {
-      case TIMESTAMP -> DATE_MARKER + " 00:00:00 BC";
-      case TIMESTAMPTZ -> DATE_MARKER + " 00:00:00+00 BC";
-      default -> DATE_MARKER + " BC";
-    };
-  }
-
-  /** Outside a barrier, the result has no unchecked column. */
+  /**
+   * Above a barrier, a check waits for a grouping or LIMIT, which a source may then evaluate in
+   * part.
+   */
   private Rewritten rewriteOperator(Relation operator, boolean isInBarrier) {
-    boolean isBarrier = Relations.isBarrier(operator) && ((Limit) operator).order().isEmpty();
     boolean hasHiddenInput = isInBarrier || Relations.isBarrier(operator);
     boolean removesRows = operator instanceof Filter || operator instanceof Join;
+    boolean acceptsMarkers =
+        hasHiddenInput
+            || operator instanceof Project
+            || operator instanceof Aggregate
+            || operator instanceof Limit;
     Map<Variable, Origin> unchecked = new LinkedHashMap<>();
     List<Relation> inputs = new ArrayList<>();
-    for (Relation input : Relations.listInputs(operator)) {
-      Rewritten own = rewriteOperator(input, hasHiddenInput);
-      if (operator instanceof Project project) {
+    List<Rewritten> subtrees =
+        Relations.listInputs(operator).stream()
+            .map(input -> rewriteOperator(input, hasHiddenInput))
+            .map(own -> acceptsMarkers ? own : new Rewritten(checkAllColumns(own), Map.of()))
+            .toList();
+    for (Rewritten own : subtrees) {
+      if (own.uncheckedColumns().isEmpty()) {
+        inputs.add(own.relation());
+      } else if (operator instanceof Project project) {
         inputs.add(passThroughProject(project, own, unchecked));
-      } else if (operator instanceof Join join
-          && join.kind() != JoinKind.SEMI
-          && join.kind() != JoinKind.ANTI
-          && Relations.isDependent(join)) {
-        // The right input may return any function of the left one's columns.
-        inputs.add(checkAllColumns(own));
-      } else if (removesRows || isBarrier || (isInBarrier && operator instanceof Limit)) {
-        Map<Variable, Origin> compared = new LinkedHashMap<>(own.uncheckedColumns());
-        compared.keySet().retainAll(compared.isEmpty() ? Set.of() : listComparedColumns(operator));
-        inputs.add(checkColumns(own.relation(), compared));
-        unchecked.putAll(own.uncheckedColumns());
-        unchecked.keySet().removeAll(compared.keySet());
+      } else if (operator instanceof SetOperation union
+          && union.operator() == SetOperator.UNION_ALL) {
+        inputs.add(passThroughUnion(union, own, unchecked));
       } else {
-        inputs.add(checkAllColumns(own));
+        Map<Variable, Origin> computed = new LinkedHashMap<>(own.uncheckedColumns());
+        computed.keySet().retainAll(listCheckedInputs(operator, subtrees));
+        inputs.add(checkColumns(own.relation(), computed));
+        unchecked.putAll(own.uncheckedColumns());
+        unchecked.keySet().removeAll(computed.keySet());
       }
     }
-    boolean isAtNode = removesRows && !unchecked.isEmpty() && !isAtSource.test(operator);
+    boolean isAtNode = removesRows && !unchecked.isEmpty() && !locator.isLocal(operator);
     if (isAtNode) {
-      unchecked.values().forEach(origin -> exposedTables.add(origin.table()));
+      unchecked.values().forEach(origin -> exposedTables.addAll(origin.tables()));
+    }
+    Relation rewritten =
+        Relations.mapSubqueries(
+            Relations.withInputs(operator, inputs),
+            subquery -> checkAllColumns(rewriteOperator(subquery, hasHiddenInput)));
+    if (removesRows) {
+      rewritten = decodeDates(rewritten, filterDates(unchecked.keySet()));
     }
     if (operator instanceof Scan scan && isDeferring.test(scan.table())) {
       addScanColumns(scan, unchecked);
     }
     unchecked.keySet().retainAll(Set.copyOf(operator.columns()));
-    Relation rewritten =
-        Relations.mapSubqueries(
-            Relations.withInputs(operator, inputs),
-            subquery -> checkAllColumns(rewriteOperator(subquery, hasHiddenInput)));
     Map<Variable, Origin> due = new LinkedHashMap<>(unchecked);
     if (isInBarrier) {
       due.keySet().retainAll(isAtNode ? listComputedColumns(operator) : Set.of());
+    } else if (!unchecked.isEmpty()
+        && (operator instanceof Project || Relations.isBarrier(operator))
+        && !Orderings.isOrdered(operator)) {
+      due.clear();
     }
     unchecked.keySet().removeAll(due.keySet());
-    return new Rewritten(checkColumns(rewritten, due), unchecked);
+    Relation checked = checkColumns(rewritten, due);
+    return new Rewritten(
+        !due.isEmpty() && operator instanceof Limit limit && !limit.order().isEmpty()
+            ? new Sort(checked, limit.order())
+            : checked,
+        unchecked);
   }
 
-  /**
-   * Returns the sort keys, and the dates that a node joins on. A marker lacks its date's digits.
-   */
-  private Set<Variable> listComparedColumns(Relation operator) {
-    if (operator instanceof Join join && !isAtSource.test(join)) {
-      return Sets.filter(
-          Scalars.listVariables(join.condition()), each -> ValueKind.of(each.type()).isTemporal());
+  /** Returns the columns that must hold no marker when {@code operator} reads them. */
+  private Set<Variable> listCheckedInputs(Relation operator, List<Rewritten> inputs) {
+    Set<Variable> allColumns = new HashSet<>();
+    inputs.forEach(input -> allColumns.addAll(input.uncheckedColumns().keySet()));
+    return switch (operator) {
+      case Filter _ -> Set.of();
+      // The right input may return any function of the left one's columns.
+      case Join join
+          when join.kind() != JoinKind.SEMI
+              && join.kind() != JoinKind.ANTI
+              && Relations.isDependent(join) ->
+          allColumns;
+      // A source finds no row for a marker that the other input sends as a key.
+      case Join join -> {
+        Set<Variable> dates = filterDates(Scalars.listVariables(join.condition()));
+        yield locator.isLocal(join)
+                || inputs.stream()
+                    .anyMatch(each -> Collections.disjoint(each.uncheckedColumns().keySet(), dates))
+            ? Set.of()
+            : dates;
+      }
+      // Markers are equal if their values are, so they may be keys.
+      case Aggregate aggregate ->
+          Relations.listUsedVariables(
+              new Aggregate(aggregate.input(), List.of(), List.of(), aggregate.calls()));
+      case Limit _, Sort _, Window _, DistinctOn _ -> Relations.listUsedVariables(operator);
+      default -> allColumns;
+    };
+  }
+
+  private static Set<Variable> filterDates(Set<Variable> columns) {
+    return Set.copyOf(Sets.filter(columns, column -> ValueKind.of(column.type()).isTemporal()));
+  }
+
+  /** Makes the conditions that a node evaluates compare {@code dates} as the source would. */
+  private Relation decodeDates(Relation operator, Set<Variable> dates) {
+    if (dates.isEmpty() || locator.isLocal(operator)) {
+      return operator;
     }
-    return operator instanceof Limit ? Set.copyOf(Relations.listKeyVariables(operator)) : Set.of();
+    var markers = new DateMarkers(dates);
+    if (!(operator instanceof Filter(var input, var condition))) {
+      return Relations.mapScalars(operator, markers::decodeMarkers);
+    }
+    List<Scalar> conjuncts = new ArrayList<>();
+    for (Scalar conjunct : Scalars.listConjuncts(condition)) {
+      Scalar decoded = markers.decodeMarkers(conjunct);
+      if (decoded.equals(conjunct) || locator.isLocal(new Filter(input, conjunct))) {
+        conjuncts.add(conjunct);
+      } else {
+        conjuncts.addAll(locator.listImpliedConditions(input, conjunct));
+        conjuncts.add(decoded);
+      }
+    }
+    return new Filter(input, Scalars.conjoin(conjuncts));
   }
 
   /**
@@ -209,10 +275,16 @@ public final class DeferredErrors {
    */
   private static Set<Variable> listComputedColumns(Relation operator) {
     return Relations.listScalars(operator).stream()
-        .flatMap(condition -> Scalars.listConjuncts(condition).stream())
-        .filter(conjunct -> !Scalars.hasSubquery(conjunct) && !Leakproofness.isLeakproof(conjunct))
-        .flatMap(conjunct -> Scalars.listVariables(conjunct).stream())
+        .flatMap(DeferredErrors::listComparedValues)
+        .filter(value -> !Scalars.hasSubquery(value) && !Leakproofness.isLeakproof(value))
+        .flatMap(value -> Scalars.listVariables(value).stream())
         .collect(Collectors.toSet());
+  }
+
+  private static Stream<Scalar> listComparedValues(Scalar scalar) {
+    return scalar instanceof Scalar.Predicate
+        ? Scalars.listOperands(scalar).stream().flatMap(DeferredErrors::listComparedValues)
+        : Stream.of(scalar);
   }
 
   /** Returns the input, in which the columns that {@code project} computes with are checked. */
@@ -230,6 +302,18 @@ public final class DeferredErrors {
       }
     }
     return checkColumns(input.relation(), arguments);
+  }
+
+  private static Relation passThroughUnion(
+      SetOperation union, Rewritten input, Map<Variable, Origin> uncheckedOutputs) {
+    List<Variable> columns = input.relation().columns();
+    for (int index = 0; index < columns.size(); index++) {
+      Origin origin = input.uncheckedColumns().get(columns.get(index));
+      if (origin != null) {
+        uncheckedOutputs.merge(union.columns().get(index), origin, Origin::merge);
+      }
+    }
+    return input.relation();
   }
 
   private void addScanColumns(Scan scan, Map<Variable, Origin> unchecked) {
@@ -251,7 +335,7 @@ public final class DeferredErrors {
         unchecked.put(
             variable,
             new Origin(
-                scan.table(),
+                Set.of(scan.table()),
                 kind.isTemporal()
                     ? OutputColumn.createDateError(source, origin)
                     : OutputColumn.createTextError(source, origin)));
@@ -289,8 +373,7 @@ public final class DeferredErrors {
     ValueKind kind = ValueKind.of(column.type());
     Scalar isMarker =
         kind.isTemporal()
-            ? new Scalar.Comparison(
-                Scalar.Comparator.EQUAL, column, new Constant(getTimeMarker(kind), column.type()))
+            ? DateMarkers.createMarkerTest(column)
             : new Call(
                 LIKE,
                 List.of(column, new Constant("%" + TEXT_MARKER + "%", Types.TEXT)),

@@ -41,8 +41,18 @@ record Operand(
     return new Operand(sql, kind, stored, origin, isColumn, isNowNotNull, isShort, defersErrors);
   }
 
-  Operand withOrigin(String newOrigin) {
-    return new Operand(sql, kind, stored, newOrigin, isColumn, isNotNull, isShort, defersErrors);
+  /** Returns the column of a UNION ALL of this operand and {@code other}. */
+  Operand unite(Operand other) {
+    Operand longer = other.isShort ? this : other;
+    return new Operand(
+        longer.sql,
+        longer.kind,
+        longer.stored,
+        longer.origin.isEmpty() ? other.origin : longer.origin,
+        longer.isColumn,
+        longer.isNotNull,
+        longer.isShort,
+        defersErrors || other.defersErrors);
   }
 
   Operand withKind(String newSql, ValueKind newKind) {

@@ -426,10 +426,8 @@ final class StatementPrinter {
         Operand operand = own.get(index).withNotNull(false);
         if (index == operands.size()) {
           operands.add(operand);
-        } else if (!operand.isShort()) {
-          operands.set(index, operand);
-        } else if (operands.get(index).origin().isEmpty()) {
-          operands.set(index, operands.get(index).withOrigin(operand.origin()));
+        } else {
+          operands.set(index, operands.get(index).unite(operand));
         }
       }
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Bytes;
+import io.crosswind.planner.dialect.mysql.DateMarkers;
 import io.crosswind.planner.dialect.mysql.DeferredErrors;
 import io.crosswind.planner.dialect.mysql.OutputColumn;
 import io.crosswind.planner.dialect.mysql.ValueKind;
@@ -148,17 +149,20 @@ final class RowDecoder {
     int year = Integer.parseInt(text, 0, 4, 10);
     int month = Integer.parseInt(text, 5, 7, 10);
     int day = Integer.parseInt(text, 8, DATE_LENGTH, 10);
-    if (year == 0 || month == 0 || day == 0 || day > Month.of(month).length(Year.isLeap(year))) {
-      if (column.defersErrors()) {
-        return DeferredErrors.getTimeMarker(column.kind());
-      }
+    boolean isInvalid =
+        year == 0 || month == 0 || day == 0 || day > Month.of(month).length(Year.isLeap(year));
+    if (isInvalid && !column.defersErrors()) {
       throw new QueryException(OutputColumn.createDateError(source, column.origin()));
     }
-    return switch (column.kind()) {
-      case TIMESTAMP -> formatTimestamp(text);
-      case TIMESTAMPTZ -> formatTimestamp(text) + "+00";
-      default -> text;
-    };
+    String time =
+        switch (column.kind()) {
+          case TIMESTAMP -> formatTimestamp(text);
+          case TIMESTAMPTZ -> formatTimestamp(text) + "+00";
+          default -> text;
+        };
+    return isInvalid
+        ? DateMarkers.formatMarker(year, month, day, time.substring(DATE_LENGTH))
+        : time;
   }
 
   /** The text of a date column stands for its midnight. */
