@@ -36,7 +36,7 @@ public final class TemplateProfiler {
     var records = new ArrayList<QueryRecord>();
     var details = new StringBuilder();
     output.printf(
-        "%-30s %7s %7s %7s %7s %6s %9s %9s %5s %3s  %s%n",
+        "%-30s %7s %7s %7s %7s %6s %9s %9s %7s %5s %3s  %s%n",
         "template",
         "ms",
         "est_ms",
@@ -45,6 +45,7 @@ public final class TemplateProfiler {
         "slowdn",
         "rows",
         "pages",
+        "wan_kB",
         "stmts",
         "sw",
         "answer");
@@ -54,9 +55,11 @@ public final class TemplateProfiler {
       client.openIdleConnections(1);
       for (Query query : queries) {
         meter.readAndReset();
+        long startWanBytes = deployment.fleet().getNetwork().readWanBytes();
         long startNanos = System.nanoTime();
         QueryOutcome outcome = client.executeQuery(query.sql());
         double seconds = (System.nanoTime() - startNanos) / 1e9;
+        long wanBytes = deployment.fleet().getNetwork().readWanBytes() - startWanBytes;
         WorkMeter.Work work = meter.readAndReset();
         var arrival = new Trace.Arrival(0, Trace.Phase.BACKGROUND, query);
         QueryRecord result =
@@ -64,7 +67,7 @@ public final class TemplateProfiler {
                 new Execution(arrival, outcome, seconds, /* isFirstRun= */ false),
                 AnswerComparator.EXACT);
         records.add(result);
-        printRow(output, result, work);
+        printRow(output, result, work, wanBytes);
         if (result.problem() != null) {
           details.append(
               "%n-- %s: %.400s%n%s;%n"
@@ -84,10 +87,11 @@ public final class TemplateProfiler {
     return records.stream().allMatch(result -> result.status() == QueryRecord.Status.CORRECT);
   }
 
-  private static void printRow(PrintWriter output, QueryRecord result, WorkMeter.Work work) {
+  private static void printRow(
+      PrintWriter output, QueryRecord result, WorkMeter.Work work, long wanBytes) {
     QueryOutcome.Timing timing = result.timing();
     output.printf(
-        "%-30s %7.0f %7.0f %7.1f %7.0f %6.1f %9d %9d %5d %3d  %s%n",
+        "%-30s %7.0f %7.0f %7.1f %7.0f %6.1f %9d %9d %7d %5d %3d  %s%n",
         result.template(),
         result.latencySeconds() * 1e3,
         timing == null ? Double.NaN : timing.estimatedMillis(),
@@ -96,6 +100,7 @@ public final class TemplateProfiler {
         result.computeSlowdown(),
         work.rowCount(),
         work.pageCount(),
+        wanBytes / 1_000,
         work.statementCount(),
         timing == null ? 0 : timing.planSwitchCount(),
         result.status() == QueryRecord.Status.CORRECT ? "correct" : result.status().name());

@@ -7,6 +7,7 @@ import io.crosswind.testbed.workload.ArchiveWorkload;
 import io.crosswind.testbed.workload.DashboardWorkload;
 import io.crosswind.testbed.workload.FreightWorkload;
 import io.crosswind.testbed.workload.MeteringWorkload;
+import io.crosswind.testbed.workload.PackagesWorkload;
 import io.crosswind.testbed.workload.SqlLogicTestWorkload;
 import io.crosswind.testbed.workload.TpcdsWorkload;
 import io.crosswind.testbed.workload.TpchWorkload;
@@ -20,6 +21,7 @@ public enum WorkloadKind {
   HEALTHCARE,
   FREIGHT,
   METERING,
+  PACKAGES,
   DASHBOARD,
   ARCHIVE,
   TPCH,
@@ -46,6 +48,7 @@ public enum WorkloadKind {
       case TPCDS -> TpcdsWorkload.createWorkload(regions, sourceCount, scale);
       case SQLLOGICTEST -> SqlLogicTestWorkload.createWorkload(regions, sourceCount, scale);
       case METERING -> MeteringWorkload.createWorkload(regions, sourceCount, scale, DATA_SEED);
+      case PACKAGES -> PackagesWorkload.createWorkload(regions, sourceCount, scale, DATA_SEED);
       case DASHBOARD -> DashboardWorkload.createWorkload(regions, scale);
       case TPCH -> TpchWorkload.createWorkload(regions, sourceCount, scale);
     };
