@@ -114,6 +114,10 @@ final class AccessPaths {
                 + PLANNER_RANDOM_PAGE_COST * path.reads().randomPageCount());
   }
 
+  boolean hasIndexWith(List<String> columns) {
+    return indexes.stream().anyMatch(index -> index.containsAll(columns));
+  }
+
   Optional<Path> findIndexScan(Map<String, IndexCondition> usable) {
     return indexes.stream()
         .filter(index -> index.stream().limit(2).anyMatch(usable::containsKey))

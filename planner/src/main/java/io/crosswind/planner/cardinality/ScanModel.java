@@ -24,6 +24,7 @@ import io.crosswind.planner.cost.WorkFormulas;
 import io.crosswind.planner.plan.PageReads.IndexUse;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.transfer.CompositeKey;
 import io.crosswind.planner.transfer.KeyFilter;
 import io.crosswind.planner.transfer.KeySource;
 import io.crosswind.planner.transfer.ValueCounts;
@@ -38,6 +39,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The statistics of one scan with its filter, and the cost of its {@link AccessPaths}. */
 final class ScanModel {
@@ -48,6 +50,7 @@ final class ScanModel {
   private final int operatorCount;
   private final boolean isFilterOnOneColumn;
   private final SourceTable largest;
+  private final @Nullable String partitionColumn;
   private final int partitionCount;
   private final double totalRowCount;
   private final double matchedRowCount;
@@ -76,6 +79,7 @@ final class ScanModel {
         scan.partitionIndexes().stream()
             .map(index -> table.partitions().get(index).table())
             .toList();
+    partitionColumn = table.partitionColumn();
     partitionCount = partitions.size();
     largest = Collections.max(partitions, comparingDouble(SourceTable::rowCount));
     totalRowCount = partitions.stream().mapToDouble(AccessPaths::countRows).sum();
@@ -124,18 +128,23 @@ final class ScanModel {
     IdentityHashMap<KeySource, Double> selectivitiesBySource = new IdentityHashMap<>();
     Set<String> joinedColumns = new HashSet<>();
     double keyCount = 0;
+    CompositeKey composite =
+        CompositeKey.listKeys(filters, this::canBeInTuple).stream()
+            .min(comparingDouble(this::estimateTupleSelectivity))
+            .orElse(null);
+    List<Scalar> tupleTargets = composite == null ? List.of() : composite.listTargets();
+    double tupleSelectivity = composite == null ? 1 : estimateTupleSelectivity(composite);
     for (KeyRestriction restriction : KeyRestriction.listRestrictions(filters, statistics)) {
-      rowQuantities.add(quantities.getRowsPerKey(restriction));
-      // The correction is one of the odds, so that all keys of a domain still match all rows.
+      Quantity rowsPerKey = quantities.getRowsPerKey(restriction);
       double assumed = Math.min(1, restriction.selectivity() / computeCommonSpan(restriction));
-      double matching = assumed * corrections.getFactor(rowQuantities.getLast());
-      double selectivity = matching / (matching + 1 - assumed);
-      // The columns of one source are a composite key, whose parts are rarely independent.
-      selectivitiesBySource.merge(
-          restriction.source(),
-          selectivity,
-          (first, second) -> Math.min(first, second) * Math.sqrt(Math.max(first, second)));
-      keyCount += restriction.keyCount();
+      double selectivity = correctSelectivity(assumed, rowsPerKey);
+      if (tupleTargets.contains(restriction.target())) {
+        tupleSelectivity = Math.min(tupleSelectivity, assumed);
+      } else {
+        rowQuantities.add(rowsPerKey);
+        selectivitiesBySource.merge(restriction.source(), selectivity, ScanModel::combineParts);
+        keyCount += restriction.keyCount();
+      }
       findIndexableColumn(restriction.target())
           .ifPresent(variable -> {
             var condition =
@@ -154,6 +163,14 @@ final class ScanModel {
                 variable,
                 values.limitDistinctCount(values.distinctCount() * restriction.selectivity()));
           });
+    }
+    if (composite != null) {
+      rowQuantities.add(quantities.getRowsPerTuple(composite));
+      double selectivity = correctSelectivity(tupleSelectivity, rowQuantities.getLast());
+      selectivitiesBySource.merge(composite.getSource(), selectivity, ScanModel::combineParts);
+      keyCount += composite.countTuples() * tupleTargets.size();
+      searchByTuples(assumedConditions, composite, tupleSelectivity);
+      searchByTuples(correctedConditions, composite, selectivity);
     }
     double keySelectivity = 1;
     for (double selectivity : selectivitiesBySource.values()) {
@@ -188,6 +205,57 @@ final class ScanModel {
                   prices));
     }
     return new Estimate(scan.columns(), rowCount, restricted, sourceShares, cost, statistics);
+  }
+
+  /** The correction is one of the odds, so that all keys of a domain still match all rows. */
+  private double correctSelectivity(double assumed, Quantity rowsPerKey) {
+    double matching = assumed * corrections.getFactor(rowsPerKey);
+    return matching / (matching + 1 - assumed);
+  }
+
+  /** The selectivities of two columns of one source are rarely independent. */
+  private static double combineParts(double first, double second) {
+    return Math.min(first, second) * Math.sqrt(Math.max(first, second));
+  }
+
+  private boolean canBeInTuple(KeyFilter filter) {
+    return findIndexableColumn(filter.target())
+        .filter(variable -> !getName(variable).equals(partitionColumn))
+        .isPresent();
+  }
+
+  private List<String> listNames(CompositeKey key) {
+    return key.listTargets().stream()
+        .map(target -> getName(findIndexableColumn(target).orElseThrow()))
+        .toList();
+  }
+
+  /**
+   * The table has at least as many tuples as one column has values, and at most one for each row or
+   * combination. Statistics do not say more, and the geometric mean errs by the smallest factor.
+   */
+  private double estimateTupleSelectivity(CompositeKey key) {
+    double minCount = 1;
+    double combinationCount = 1;
+    for (Scalar target : key.listTargets()) {
+      double domainSize = statistics.countValues(target, Map.of()).domainSize();
+      minCount = Math.max(minCount, domainSize);
+      combinationCount *= domainSize;
+    }
+    double maxCount = Math.max(minCount, Math.min(combinationCount, totalRowCount));
+    boolean isUnique =
+        !largest.primaryKey().isEmpty() && listNames(key).containsAll(largest.primaryKey());
+    return -Math.expm1(-key.countTuples() / (isUnique ? maxCount : Math.sqrt(minCount * maxCount)));
+  }
+
+  /** An index with all columns of {@code key} is searched once for each tuple. */
+  private void searchByTuples(
+      Map<String, IndexCondition> indexConditions, CompositeKey key, double selectivity) {
+    List<String> names = listNames(key);
+    if (accessPaths.hasIndexWith(names)) {
+      names.forEach(name -> indexConditions.put(name, new IndexCondition(1, 1)));
+      indexConditions.put(names.getFirst(), new IndexCondition(selectivity, key.countTuples()));
+    }
   }
 
   /** Returns the cost of reading {@code fraction} of the rows in the order of {@code column}. */

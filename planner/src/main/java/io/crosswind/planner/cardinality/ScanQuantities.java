@@ -8,6 +8,7 @@ import io.crosswind.planner.algebra.Scalar.Template;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.cost.Quantity;
+import io.crosswind.planner.transfer.CompositeKey;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,11 @@ final class ScanQuantities {
             Fingerprints.mix(filterHash, restriction.keyCount() > 0 ? 1 : 0),
             List.of(restriction.target()),
             names));
+  }
+
+  Quantity getRowsPerTuple(CompositeKey key) {
+    return Quantity.Kind.ROWS_PER_KEY.of(
+        Fingerprints.hashScalars(Fingerprints.mix(filterHash, 1), key.listTargets(), names));
   }
 
   /** Returns the function calls that depend on the row. */

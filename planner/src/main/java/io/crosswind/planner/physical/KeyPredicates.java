@@ -33,6 +33,7 @@ import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.dialect.Dialect.ParameterUse;
 import io.crosswind.planner.locality.Location;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.planner.transfer.CompositeKey;
 import io.crosswind.planner.transfer.JoinGraph;
 import io.crosswind.planner.transfer.KeyFilter;
 import io.crosswind.planner.transfer.KeyFilterPushdown;
@@ -47,8 +48,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes key filters into one statement, as conditions on its scans, and collects their inputs. */
 final class KeyPredicates {
-  /** With more values than this in two columns of a key, their combinations are too many. */
-  private static final double MAX_SEPARATE_KEY_COUNT = 30;
+  /** More keys than this are joined if PostgreSQL would not hash their array. */
+  private static final double MAX_UNHASHED_KEY_COUNT = 30;
 
   /** A dataset with more stages supplies one range for each node instead of for each stage. */
   static final int MAX_RANGE_COUNT = 32;
@@ -97,6 +98,16 @@ final class KeyPredicates {
     return Relations.contains(
         relation,
         each -> Relations.isBarrier(each) || !KeyFilterPushdown.listGroupKeys(each).isEmpty());
+  }
+
+  /** A partition column keeps its own array, which selects the partitions. */
+  static List<CompositeKey> listCompositeKeys(
+      LogicalQuery query, Location location, List<KeyFilter> filters) {
+    return CompositeKey.listKeys(
+        filters,
+        filter ->
+            !location.partitionKeys().containsAll(filter.listTargetVariables())
+                && query.canSendValues(filter.key().type(), ParameterUse.ROWS, location.sources()));
   }
 
   List<FragmentInput> listFragmentInputs() {
@@ -194,17 +205,14 @@ final class KeyPredicates {
         conjuncts.add(createRangePredicate((Dataset) source, bounds));
       }
       List<KeyFilter> keys = new ArrayList<>(own.stream().filter(KeyFilter::isEquality).toList());
-      List<KeyFilter> composite =
-          keys.stream()
-              .filter(each ->
-                  !each.keepsNulls()
-                      && source.countValues(each.key()).distinctCount() > MAX_SEPARATE_KEY_COUNT
-                      && builder.query.canSendValues(
-                          each.key().type(), ParameterUse.ROWS, location.sources()))
-              .toList();
-      if (composite.size() > 1 || composite.stream().anyMatch(each -> isUnhashable(scan, each))) {
-        keys.removeAll(composite);
-        semiJoins.add(createSemiJoin(scan, (Dataset) source, composite));
+      List<KeyFilter> joined =
+          listCompositeKeys(builder.query, location, keys).stream()
+              .map(CompositeKey::filters)
+              .findFirst()
+              .orElseGet(() -> keys.stream().filter(each -> needsJoin(scan, each)).toList());
+      if (!joined.isEmpty()) {
+        keys.removeAll(joined);
+        semiJoins.add(createSemiJoin(scan, (Dataset) source, joined));
       }
       keys.forEach(each -> conjuncts.add(createArrayPredicate((Dataset) source, each)));
     });
@@ -221,9 +229,12 @@ final class KeyPredicates {
   }
 
   /** PostgreSQL compares each scanned row with every element of an array of another type. */
-  private boolean isUnhashable(Relation scan, KeyFilter filter) {
-    return !Types.hasSameBase(chooseElementType(filter), filter.target().type())
+  private boolean needsJoin(Relation scan, KeyFilter filter) {
+    return !filter.keepsNulls()
+        && !Types.hasSameBase(chooseElementType(filter), filter.target().type())
         && !Types.isString(filter.target().type())
+        && filter.source().countValues(filter.key()).distinctCount() > MAX_UNHASHED_KEY_COUNT
+        && builder.query.canSendValues(filter.key().type(), ParameterUse.ROWS, location.sources())
         && builder.estimator.estimateRows(scan, List.of(filter)).cost().reads().stream()
             .anyMatch(Cost.TableRead::isFullScan);
   }

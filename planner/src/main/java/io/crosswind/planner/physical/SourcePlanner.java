@@ -3,6 +3,7 @@ package io.crosswind.planner.physical;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.math.DoubleMath;
 import io.crosswind.planner.algebra.Fingerprints;
 import io.crosswind.planner.algebra.Relation;
@@ -31,7 +32,9 @@ import io.crosswind.planner.transfer.KeyFilter;
 import io.crosswind.planner.transfer.ValueCounts;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +88,7 @@ final class SourcePlanner {
   Dataset planStatement(Relation relation, List<KeyFilter> filters) {
     Location location = query.locator.findLocation(relation).orElseThrow();
     int firstSequenceNumber = dataflow.getNextSequenceNumber();
-    List<List<KeyFilter>> reductions = listReductions(filters, location.sources());
+    List<List<KeyFilter>> reductions = listReductions(filters, location);
     Timeline timeline = dataflow.getTimeline();
     // The rows are of no use before the keys' own rows arrive, whether or not they wait for them.
     ToDoubleFunction<List<KeyFilter>> arrivalSeconds =
@@ -130,6 +133,14 @@ final class SourcePlanner {
     for (int round = 0; round < MAX_REDUCTION_COUNT && !reductions.isEmpty(); round++) {
       Dataset current = best;
       Estimate currentEstimate = builder.estimator.estimateRows(relation, applied);
+      Map<List<KeyFilter>, Estimate> estimates = new IdentityHashMap<>();
+      Function<List<KeyFilter>, Estimate> estimateCache =
+          reduction ->
+              estimates.computeIfAbsent(
+                  reduction,
+                  _ ->
+                      builder.estimator.estimateRows(
+                          relation, concatenateFilters(applied, reduction)));
       List<Supplier<@Nullable Dataset>> options = new ArrayList<>(List.of(() -> current));
       Map<Dataset, List<KeyFilter>> reductionsByOption = new HashMap<>();
       for (List<KeyFilter> reduction : reductions) {
@@ -147,17 +158,16 @@ final class SourcePlanner {
                   location
                           .partitionKeys()
                           .containsAll(reductions.get(index - 1).getFirst().listTargetVariables())
-                      || isReduced(
-                          builder.estimator.estimateRows(
-                              relation, concatenateFilters(applied, reductions.get(index - 1))),
-                          currentEstimate),
+                      || (isReduced(estimateCache.apply(reductions.get(index - 1)), currentEstimate)
+                          && !isPartOfStrongerKey(
+                              reductions.get(index - 1), reductions, estimateCache)),
               scorer);
       List<KeyFilter> chosen = reductionsByOption.get(best);
       if (chosen == null) {
         break;
       }
       applied.addAll(chosen);
-      reductions.removeIf(other -> other.getFirst().target().equals(chosen.getFirst().target()));
+      reductions.removeIf(other -> hasCommonTarget(other, chosen));
     }
     applied.forEach(filter -> ((Dataset) filter.source()).share());
     for (KeyFilter filter : filters) {
@@ -243,8 +253,33 @@ final class SourcePlanner {
         || reduced.cost().getSeconds() < MAX_REMAINING_FRACTION * current.cost().getSeconds();
   }
 
-  /** Returns each equality alone, and the bounds that one dataset puts on one target together. */
-  private List<List<KeyFilter>> listReductions(List<KeyFilter> filters, List<String> sources) {
+  /**
+   * One column of a composite key also passes the other tuples with its values, however many rows
+   * those have, and rarely has an index of its own.
+   */
+  private static boolean isPartOfStrongerKey(
+      List<KeyFilter> reduction,
+      List<List<KeyFilter>> reductions,
+      Function<List<KeyFilter>, Estimate> estimator) {
+    return reductions.stream()
+        .anyMatch(other ->
+            other.size() > reduction.size()
+                && other.containsAll(reduction)
+                && isReduced(estimator.apply(other), estimator.apply(reduction)));
+  }
+
+  private static boolean hasCommonTarget(List<KeyFilter> first, List<KeyFilter> second) {
+    return !Collections.disjoint(
+        Lists.transform(first, KeyFilter::target), Lists.transform(second, KeyFilter::target));
+  }
+
+  /**
+   * Returns each equality alone, each composite key, and the bounds that one dataset puts on one
+   * target together.
+   */
+  private List<List<KeyFilter>> listReductions(List<KeyFilter> filters, Location location) {
+    List<String> sources = location.sources();
+    List<KeyFilter> equalities = new ArrayList<>();
     List<List<KeyFilter>> reductions = new ArrayList<>();
     Map<List<Object>, List<KeyFilter>> ranges = new LinkedHashMap<>();
     for (KeyFilter filter : filters) {
@@ -267,6 +302,7 @@ final class SourcePlanner {
       }
       if (keys.distinctCount() * keys.widthBytes() < query.getMaxParameterBytes(sources)) {
         reductions.add(List.of(filter));
+        equalities.add(filter);
       }
       if (hasRange && !filter.keepsNulls() && keys.distinctCount() >= MIN_RANGE_KEY_COUNT) {
         reductions.add(
@@ -277,6 +313,9 @@ final class SourcePlanner {
       }
     }
     reductions.addAll(ranges.values());
+    KeyPredicates.listCompositeKeys(query, location, equalities).stream()
+        .filter(key -> key.countBytes() < query.getMaxParameterBytes(sources))
+        .forEach(key -> reductions.add(key.filters()));
     return reductions;
   }
 
