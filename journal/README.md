@@ -34,6 +34,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [How the planner represents SQL](planner-sql-representation.md)
 - [The order of rows within a group](planner-stable-grouping.md)
 - [The order of a top-level `UNION ALL`](planner-union-order.md)
+- [Joins that fan out](planner-fan-out-joins.md)
 - [Keeping wide values at their sources](planner-wide-values.md)
 - [Planning time](planning-time.md)
 

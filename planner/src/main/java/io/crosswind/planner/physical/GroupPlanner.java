@@ -141,7 +141,10 @@ final class GroupPlanner {
               OperatorEstimator.estimatePartial(steps.partial(), rows, partCount).rowCount()
                   / rows.rowCount());
     }
-    Dataset input = builder.planRelation(inputRelation, new Demand(filters, fraction));
+    Dataset input =
+        builder.planRelation(
+            inputRelation,
+            new Demand(filters, fraction, DuplicateRemover.listDistinctColumns(query, operator)));
     if (operator instanceof Limit limit && limit.isBarrier() && limit.order().isEmpty()) {
       // No expression of the query may see the rows that a barrier hides, so they supply no keys.
       return dataflow.forgetOrigins(

@@ -34,6 +34,7 @@ import io.crosswind.planner.transfer.KeyFilter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -66,8 +67,12 @@ final class JoinPlacer {
   private final LogicalQuery query;
   private final Dataflow dataflow;
 
-  JoinPlacer(PlanBuilder builder) {
+  /** The inputs whose duplicates are removed where a node joins them. */
+  private final List<Dataset> distinctInputs;
+
+  JoinPlacer(PlanBuilder builder, List<Dataset> distinctInputs) {
     this.builder = builder;
+    this.distinctInputs = distinctInputs;
     query = builder.query;
     dataflow = builder.dataflow;
   }
@@ -177,10 +182,22 @@ final class JoinPlacer {
   }
 
   private Dataset gatherInputs(Join join, Dataset left, Dataset right, String node) {
-    return dataflow.evaluate(
+    return evaluateJoin(
         join,
         List.of(new Dataflow.Read(left, Routing.ALL), new Dataflow.Read(right, Routing.ALL)),
-        List.of(Placement.ofNode(node, 1)),
+        List.of(Placement.ofNode(node, 1)));
+  }
+
+  private Dataset evaluateJoin(Join join, List<Dataflow.Read> reads, List<Placement> placements) {
+    return dataflow.evaluate(
+        join,
+        reads.stream()
+            .map(read ->
+                distinctInputs.contains(read.dataset())
+                    ? new DuplicateRemover(builder).removeDuplicates(read, placements)
+                    : read)
+            .toList(),
+        placements,
         false);
   }
 
@@ -189,11 +206,10 @@ final class JoinPlacer {
     if (join.kind() == JoinKind.FULL || placements.size() == 1) {
       return null;
     }
-    return dataflow.evaluate(
+    return evaluateJoin(
         join,
         List.of(new Dataflow.Read(left, Routing.SAME_NODE), new Dataflow.Read(right, Routing.ALL)),
-        placements,
-        false);
+        placements);
   }
 
   /**
@@ -217,11 +233,10 @@ final class JoinPlacer {
     KeyedInputs inputs = placements.size() == 1 ? null : findKeys(join, left, right);
     return inputs == null
         ? null
-        : dataflow.evaluate(
+        : evaluateJoin(
             join,
             HotKeys.partitionInputs(builder, key, join.kind(), inputs, placements.size()),
-            placements,
-            false);
+            placements);
   }
 
   private @Nullable Dataset trackMatches(Join join, Dataset left, Dataset right) {
@@ -312,27 +327,33 @@ final class JoinPlacer {
       return statement;
     }
     List<FragmentInput> fragmentInputs = new ArrayList<>(statement.fragmentInputs());
+    IntPredicate removeKeyInput =
+        id ->
+            fragmentInputs.removeIf(fragmentInput ->
+                fragmentInput.id() == id
+                    && fragmentInput.isKeySet()
+                    && (fragmentInput.producer().equals(shipped)
+                        || shipped.getProperties().origins().contains(fragmentInput.producer())));
     Predicate<Scalar> removeFragmentInput =
         conjunct ->
             conjunct instanceof ArrayComparison(var _, var _, var _, InputArray keys)
-                && fragmentInputs.removeIf(fragmentInput ->
-                    fragmentInput.id() == keys.inputIndex()
-                        && (fragmentInput.producer().equals(shipped)
-                            || shipped
-                                .getProperties()
-                                .origins()
-                                .contains(fragmentInput.producer())));
+                && removeKeyInput.test(keys.inputIndex());
     Relation relation =
         Relations.rewrite(
             task.relation(),
             operator ->
-                operator instanceof Filter(var input, var condition)
-                    ? Relations.filter(
-                        input,
-                        Scalars.listConjuncts(condition).stream()
-                            .filter(removeFragmentInput.negate())
-                            .toList())
-                    : operator);
+                switch (operator) {
+                  case Filter(var input, var condition) ->
+                      Relations.filter(
+                          input,
+                          Scalars.listConjuncts(condition).stream()
+                              .filter(removeFragmentInput.negate())
+                              .toList());
+                  case Join(var kind, var scan, Relation.Input tuples, _)
+                      when kind == JoinKind.SEMI ->
+                      removeKeyInput.test(tuples.index()) ? scan : operator;
+                  default -> operator;
+                });
     return new Fragment(
         new Task.Evaluation(Engine.SOURCE, relation, task.divisibleScans()),
         fragmentInputs,

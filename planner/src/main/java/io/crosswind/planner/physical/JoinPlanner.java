@@ -25,10 +25,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,11 +67,20 @@ final class JoinPlanner {
   private final JoinGraph graph;
   private final JoinPlacer placer;
 
+  /** The {@link Demand#distinctColumns} of the join, if they also hold for its members. */
+  private final @Nullable Set<Variable> distinctColumns;
+
+  /** The members that have been fetched, by index. */
+  private final Map<Integer, Dataset> planned = new HashMap<>();
+
   /** The joins of the members so far. */
   private final List<Dataset> components = new ArrayList<>();
 
-  /** The equalities that join the results of domain joins to their outer rows. */
-  private final List<Scalar> domainConditions = new ArrayList<>();
+  /**
+   * The equalities that join the results of domain joins to their outer rows, and those that
+   * replace conjuncts whose columns a {@link DistinctJoin} has dropped.
+   */
+  private final List<Scalar> derivedConditions = new ArrayList<>();
 
   /** The variables that the joins so far have made equal, as a disjoint-set forest. */
   private final Map<Variable, Variable> equalVariables = new HashMap<>();
@@ -87,7 +98,8 @@ final class JoinPlanner {
     this.join = join;
     this.demand = demand;
     query = builder.query;
-    placer = new JoinPlacer(builder);
+    placer = new JoinPlacer(builder, List.of());
+    distinctColumns = DuplicateRemover.isRepeatable(join) ? demand.distinctColumns() : null;
     graph =
         query.derive(
             join,
@@ -101,7 +113,6 @@ final class JoinPlanner {
   Dataset planJoin() {
     int memberCount = graph.members().size();
     boolean isReorderable = JoinGraph.isReorderable(join);
-    Map<Integer, Dataset> planned = new HashMap<>();
     for (int step = 0; step < memberCount; step++) {
       Map<Integer, Access> accesses = new HashMap<>();
       double[] costs = new double[memberCount];
@@ -127,13 +138,13 @@ final class JoinPlanner {
       }
     }
     if (!isReorderable) {
-      domainConditions.addAll(graph.conjuncts());
+      derivedConditions.addAll(graph.conjuncts());
       return placer.placeJoin(
           query.getKey(join, "placement"),
           join.kind(),
           requireNonNull(planned.get(0)),
           requireNonNull(planned.get(1)),
-          domainConditions,
+          derivedConditions,
           demand.outputFraction());
     }
     Dataset result = components.getFirst();
@@ -188,17 +199,39 @@ final class JoinPlanner {
       var domainJoin =
           new DomainJoin(builder, findCorrelatedMember(index, outer).orElseThrow(), outer);
       Dataset dataset = domainJoin.planJoin();
-      domainConditions.addAll(domainJoin.listConditions());
+      derivedConditions.addAll(domainJoin.listConditions());
       return dataset;
     }
     boolean isExistenceTest = isExistenceTest(index);
+    Set<Variable> usedColumns =
+        isExistenceTest || distinctColumns == null
+            ? null
+            : DuplicateRemover.addVariables(distinctColumns, graph.conjuncts());
     Dataset dataset =
         builder.planRelation(
             member,
             new Demand(
                 listFilters(index, MAX_ORIGIN_COUNT),
-                index == 0 && !JoinGraph.isReorderable(join) ? demand.outputFraction() : 1));
+                index == 0 && !JoinGraph.isReorderable(join) ? demand.outputFraction() : 1,
+                usedColumns));
+    if (usedColumns != null) {
+      return new DuplicateRemover(builder)
+          .removeDuplicates(query.getKey(member, "duplicates"), dataset, usedColumns);
+    }
     return isExistenceTest ? builder.groupPlanner.removeDuplicatesIfMany(member, dataset) : dataset;
+  }
+
+  /** Returns the conditions on the components and on the members that are not yet fetched. */
+  private List<Scalar> listPendingConditions() {
+    Set<Variable> otherColumns = new HashSet<>();
+    components.forEach(each -> otherColumns.addAll(each.columns()));
+    IntStream.range(0, graph.members().size())
+        .filter(index -> !planned.containsKey(index))
+        .forEach(index -> otherColumns.addAll(graph.members().get(index).columns()));
+    List<Scalar> pending = new ArrayList<>(graph.conjuncts());
+    pending.addAll(derivedConditions);
+    pending.removeIf(each -> Collections.disjoint(Scalars.listVariables(each), otherColumns));
+    return pending;
   }
 
   /** A semi or anti join without columns of its right side needs only one row of it. */
@@ -285,14 +318,28 @@ final class JoinPlanner {
       Dataset second = components.remove(pair % count);
       Dataset first = components.remove(pair / count);
       components.add(
-          placer.placeJoin(
+          joinPair(
               key + 1,
-              JoinKind.INNER,
               first,
               second,
-              removeImpliedEqualities(listConditions(first, second)),
               areOthersSmall(Math.max(first.rowCount(), second.rowCount())) ? outputFraction : 1));
     }
+  }
+
+  /** {@code first} and {@code second} are no longer among the components. */
+  private Dataset joinPair(long key, Dataset first, Dataset second, double outputFraction) {
+    List<Scalar> conditions = removeImpliedEqualities(listConditions(first, second));
+    if (distinctColumns == null) {
+      return placer.placeJoin(key, JoinKind.INNER, first, second, conditions, outputFraction);
+    }
+    var join =
+        new DistinctJoin(
+            builder,
+            DuplicateRemover.addVariables(distinctColumns, graph.listLocalConjuncts()),
+            conditions,
+            listPendingConditions());
+    boolean isComplete = components.isEmpty() && planned.size() == graph.members().size();
+    return join.placeJoin(key, first, second, outputFraction, isComplete, derivedConditions::add);
   }
 
   /**
@@ -354,7 +401,7 @@ final class JoinPlanner {
 
   private List<Scalar> listConditions(Dataset left, Dataset right) {
     List<Scalar> conditions = graph.listConditions(left.columns(), right.columns());
-    for (Scalar condition : domainConditions) {
+    for (Scalar condition : derivedConditions) {
       Set<Variable> variables = Scalars.listVariables(condition);
       if (!Collections.disjoint(variables, left.columns())
           && !Collections.disjoint(variables, right.columns())) {

@@ -85,6 +85,12 @@ record PartialSteps(Relation partial, Relation finalOperator, @Nullable Project 
                 }));
   }
 
+  static boolean ignoresDuplicates(AggregateCall call) {
+    return call.isDistinct()
+        || (call.routine().schema() == null
+            && DUPLICATE_INSENSITIVE_AGGREGATES.contains(call.routine().name()));
+  }
+
   /** Returns the one column that all DISTINCT calls count or add. */
   static Optional<Variable> findDistinctArgument(Aggregate aggregate) {
     Set<List<Scalar>> arguments = new HashSet<>();
@@ -217,10 +223,7 @@ record PartialSteps(Relation partial, Relation finalOperator, @Nullable Project 
         LogicalQuery query, Aggregate aggregate, Predicate<AggregateCall> isSplit) {
       List<AggregateCall> kept = aggregate.calls().stream().filter(isSplit.negate()).toList();
       if (Relations.listScalars(aggregate).stream().anyMatch(Scalars::isVolatile)
-          || !kept.stream()
-              .allMatch(call ->
-                  call.isDistinct()
-                      || DUPLICATE_INSENSITIVE_AGGREGATES.contains(call.routine().name()))) {
+          || !kept.stream().allMatch(PartialSteps::ignoresDuplicates)) {
         return Optional.empty();
       }
       var splitter = new AggregateSplitter(query.allocator);

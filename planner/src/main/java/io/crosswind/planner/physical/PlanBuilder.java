@@ -117,7 +117,10 @@ public final class PlanBuilder {
         .emitPlan();
   }
 
-  /** The dataset has the relation's columns in any order, and may have more. */
+  /**
+   * The dataset has the relation's columns in any order, and may have more. With {@link
+   * Demand#distinctColumns}, it may lack the others.
+   */
   Dataset planRelation(Relation relation, Demand demand) {
     PlanningCancellation.throwIfCancelled();
     Dataset concatenated = new OrderedUnionPlanner(this).planOperator(relation);
@@ -136,7 +139,8 @@ public final class PlanBuilder {
       case Relation.Input _ -> throw new IllegalArgumentException("a query has no stage inputs");
       case Filter(Window window, var _) when PartialSteps.isRankLimit(relation) ->
           applyRowwise(groupPlanner.planRankLimit((Filter) relation, window, demand), relation);
-      case Filter filter -> applyRowwise(planRelation(filter.input(), demand), filter);
+      case Filter filter ->
+          applyRowwise(planRelation(filter.input(), demand.pushThrough(filter, 0)), filter);
       case Project project ->
           applyRowwise(planRelation(project.input(), demand.pushThrough(project, 0)), project);
       case Join join -> new JoinPlanner(this, join, demand).planJoin();

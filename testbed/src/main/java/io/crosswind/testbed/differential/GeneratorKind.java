@@ -9,7 +9,8 @@ enum GeneratorKind {
   SPECIAL_VALUES,
   MEMORY,
   PUSHDOWN,
-  INTERACTIONS;
+  INTERACTIONS,
+  FAN_OUT;
 
   Fragment generateQuery(List<TestTable> tables, long seed) {
     return switch (this) {
@@ -19,6 +20,7 @@ enum GeneratorKind {
       case PUSHDOWN -> PushdownGenerator.generateQuery(tables, seed);
       case MEMORY -> GrammarGenerator.generateQuery("MEMORY_QUERY", tables, seed);
       case INTERACTIONS -> GrammarGenerator.generateQuery("INTERACTION_QUERY", tables, seed);
+      case FAN_OUT -> GrammarGenerator.generateQuery("FAN_OUT_QUERY", tables, seed);
     };
   }
 }

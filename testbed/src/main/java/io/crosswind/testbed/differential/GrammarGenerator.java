@@ -76,7 +76,12 @@ final class GrammarGenerator {
 
   private static ImmutableListMultimap<String, String> readRules() {
     var rules = ImmutableListMultimap.<String, String>builder();
-    Stream.of("preconditions.sql", "special-values.sql", "memory.sql", "interactions.sql")
+    Stream.of(
+            "preconditions.sql",
+            "special-values.sql",
+            "memory.sql",
+            "interactions.sql",
+            "fan-out.sql")
         .map(name -> SqlResources.readText(GrammarGenerator.class, name))
         .flatMap(grammar -> Splitter.on("\n-- rule ").splitToStream(grammar).skip(1))
         .map(rule -> rule.replaceAll("(?m)^--.*", "").split("\n", 2))
