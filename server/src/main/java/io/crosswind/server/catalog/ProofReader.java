@@ -92,7 +92,7 @@ public final class ProofReader {
    * {@code batchId} with them.
    */
   public record BatchRequest(long incarnation, long batchId, List<SourceProofs> sources)
-      implements Exchange.UrgentRequest {}
+      implements Exchange.RedundantRequest {}
 
   /**
    * Waits for the reads that an earlier response has left pending, and starts no read.
@@ -100,7 +100,7 @@ public final class ProofReader {
    * @param awaitedSources the sources whose reads may delay the response
    */
   public record RoundRequest(long roundId, Set<String> awaitedSources)
-      implements Exchange.UrgentRequest {}
+      implements Exchange.RedundantRequest {}
 
   /**
    * The proofs of the sources that no list names are confirmed, if {@code isBatchKnown}.

@@ -1,6 +1,7 @@
 package io.crosswind.server.exchange;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -55,6 +56,21 @@ public interface Exchange {
    * a saturated node they wait for seconds, and so does every thread behind them in a lock's queue.
    */
   interface UrgentRequest {}
+
+  /**
+   * Marks a small request that many queries wait for. It and its response also take the route of
+   * the {@link CopyRouter}, and the first copy to arrive counts.
+   */
+  interface RedundantRequest extends UrgentRequest {}
+
+  /** Chooses a second route for a {@link RedundantRequest}, while the first may be congested. */
+  interface CopyRouter {
+    /**
+     * Returns a relay, or {@code targetNode} for the direct link. {@code usedRelay} is that of the
+     * first route, or null for the direct link. Must not block.
+     */
+    Optional<String> findCopyHop(String targetNode, @Nullable String usedRelay);
+  }
 
   /** Chooses the path of each message. A silent link is bypassed whatever the router says. */
   interface Router {
@@ -120,6 +136,8 @@ public interface Exchange {
   void restartRateSearch(String node);
 
   void setRouter(Router router);
+
+  void setCopyRouter(CopyRouter router);
 
   void setLinkObserver(LinkObserver observer);
 

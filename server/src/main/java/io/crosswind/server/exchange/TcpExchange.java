@@ -1,5 +1,7 @@
 package io.crosswind.server.exchange;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -10,6 +12,7 @@ import io.crosswind.server.config.NodeConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -32,6 +35,8 @@ public final class TcpExchange implements Exchange, AutoCloseable {
 
   private record Handler(Class<?> type, BiFunction<String, Object, Object> function) {}
 
+  private record CallKey(String sender, long callId) {}
+
   private record PendingCall(String node, CompletableFuture<Envelope> response) {
     void failResponse() {
       failResponse("is unreachable");
@@ -52,6 +57,11 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   private final Executor urgentExecutor =
       UrgentThreads.createExecutor("urgent-call-", MAX_URGENT_THREAD_COUNT);
   private volatile Router router = (_, _) -> null;
+  private volatile CopyRouter copyRouter = (_, _) -> Optional.empty();
+
+  /** A copy that arrives later is served again, and the caller ignores its response. */
+  private final Cache<CallKey, Boolean> recentRedundantCalls =
+      Caffeine.newBuilder().expireAfterWrite(Duration.ofSeconds(5)).executor(Runnable::run).build();
 
   public TcpExchange(ClusterConfig config, String nodeId) {
     transport = new Transport(config, nodeId, this::receiveEnvelope, this::createRelayTransmission);
@@ -224,6 +234,11 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   }
 
   @Override
+  public void setCopyRouter(CopyRouter newRouter) {
+    copyRouter = newRouter;
+  }
+
+  @Override
   public void setLinkObserver(LinkObserver observer) {
     transport.setObserver(observer);
   }
@@ -296,6 +311,9 @@ public final class TcpExchange implements Exchange, AutoCloseable {
           callId, node, transmission, () -> call.failResponse("lost the request or its response"));
     }
     sendEnvelope(node, envelope, transmission);
+    if (request instanceof RedundantRequest) {
+      sendCopy(node, envelope);
+    }
     if (!isReachable(node)) {
       // No change of reachability would end this call.
       var _ =
@@ -356,6 +374,14 @@ public final class TcpExchange implements Exchange, AutoCloseable {
 
   /** Answers on another thread. Like {@link #sendResponse}, it resends a lost response once. */
   private void serveCall(String sender, Envelope request) {
+    Handler handler = handlers.get(request.typeId());
+    Class<?> requestType = handler == null ? Object.class : handler.type();
+    boolean isRedundant = RedundantRequest.class.isAssignableFrom(requestType);
+    if (isRedundant
+        && recentRedundantCalls.asMap().putIfAbsent(new CallKey(sender, request.callId()), true)
+            != null) {
+      return;
+    }
     var response = new CompletableFuture<Envelope>();
     Transmission transmission =
         createCallTransmission(() -> {
@@ -364,11 +390,25 @@ public final class TcpExchange implements Exchange, AutoCloseable {
           sendEnvelope(sender, response.resultNow(), copy);
         });
     lostCalls.addServedCall(sender, request.callId(), transmission);
-    Handler handler = handlers.get(request.typeId());
-    chooseExecutor(handler == null ? Object.class : handler.type())
+    chooseExecutor(requestType)
         .execute(() -> {
           response.complete(answerCall(sender, request));
           sendEnvelope(sender, response.resultNow(), transmission);
+          if (isRedundant) {
+            sendCopy(sender, response.resultNow());
+          }
+        });
+  }
+
+  private void sendCopy(String node, Envelope envelope) {
+    copyRouter
+        .findCopyHop(node, findRelay(node, envelope.payload().bytes().length))
+        .ifPresent(hop -> {
+          String relay = hop.equals(node) ? null : hop;
+          if (!isRouteSilent(node, relay)) {
+            transport.runOnEventLoop(
+                () -> transport.sendThrough(node, relay, envelope, new Transmission()));
+          }
         });
   }
 

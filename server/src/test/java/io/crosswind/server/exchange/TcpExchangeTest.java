@@ -23,12 +23,14 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
@@ -49,6 +51,8 @@ class TcpExchangeTest {
   record Numbered(int number, byte[] bytes) {}
 
   record UrgentPing() implements Exchange.UrgentRequest {}
+
+  record RedundantPing() implements Exchange.RedundantRequest {}
 
   @TempDir Path directory;
   private final List<TcpExchange> exchanges = new ArrayList<>();
@@ -375,6 +379,41 @@ class TcpExchangeTest {
       exchanges.getFirst().close();
 
       assertThat(response.exceptionally(_ -> "")).succeedsWithin(Duration.ofSeconds(3));
+    }
+  }
+
+  @Test
+  void redundantCallBypassesADelayedLinkAndIsServedOnce() throws Exception {
+    ClusterConfig config = TestConfigs.createConfig(directory, 3, "sources: []");
+    NodeConfig target = config.getNode("n2");
+    Duration delay = Duration.ofMillis(400);
+    try (var proxy =
+        new ConnectionProxy(
+            TestConfigs.findFreePort(),
+            () -> new Socket(target.host(), target.clusterPort()),
+            _ -> delay)) {
+      TcpExchange caller = startProxiedCaller(config, proxy);
+      TcpExchange callee = exchanges.getLast();
+      startExchange(config, "n1");
+      var servedCount = new AtomicInteger();
+      callee.registerCallHandler(RedundantPing.class, (_, _) -> servedCount.incrementAndGet());
+      List.of(caller, callee)
+          .forEach(exchange -> exchange.setCopyRouter((_, _) -> Optional.of("n1")));
+      var callCount = new AtomicInteger();
+
+      // A silent link is bypassed by any call.
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> {
+            long startNanos = System.nanoTime();
+            boolean isDirect = !caller.isLinkSilent("n2") && !callee.isLinkSilent("n0");
+            callCount.incrementAndGet();
+            caller.call("n2", new RedundantPing(), Integer.class, TIMEOUT).join();
+            return isDirect && System.nanoTime() - startNanos < delay.toNanos();
+          });
+      Thread.sleep(delay.multipliedBy(2));
+
+      assertThat(servedCount).hasValue(callCount.get());
     }
   }
 
