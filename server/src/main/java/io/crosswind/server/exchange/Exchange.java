@@ -58,12 +58,13 @@ public interface Exchange {
   interface UrgentRequest {}
 
   /**
-   * Marks a small request that many queries wait for. It and its response also take the route of
-   * the {@link CopyRouter}, and the first copy to arrive counts.
+   * Marks a small request that many queries wait for. On a long link, it and its response also take
+   * the route of the {@link CopyRouter}, because congestion is measured only after it has delayed
+   * them. The first copy counts. See journal/catalog-proof-bursts.md.
    */
   interface RedundantRequest extends UrgentRequest {}
 
-  /** Chooses a second route for a {@link RedundantRequest}, while the first may be congested. */
+  /** Chooses a second route for a {@link RedundantRequest}. */
   interface CopyRouter {
     /**
      * Returns a relay, or {@code targetNode} for the direct link. {@code usedRelay} is that of the

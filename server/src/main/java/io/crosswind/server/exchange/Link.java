@@ -387,7 +387,7 @@ final class Link {
         && connection.isWritable();
   }
 
-  private boolean isLong() {
+  boolean isLong() {
     return minRttMillis >= MIN_LONG_LINK_RTT_MILLIS;
   }
 

@@ -401,6 +401,10 @@ public final class TcpExchange implements Exchange, AutoCloseable {
   }
 
   private void sendCopy(String node, Envelope envelope) {
+    Link link = transport.findLink(node);
+    if (link == null || !link.isLong()) {
+      return;
+    }
     copyRouter
         .findCopyHop(node, findRelay(node, envelope.payload().bytes().length))
         .ifPresent(hop -> {

@@ -10,7 +10,6 @@ import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.telemetry.Telemetry;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -37,11 +36,6 @@ public final class StreamSender {
     exchange.registerHandler(
         StreamChunk.Ack.class,
         (node, ack) -> executor.execute(() -> getWindow(node).acknowledgeChunk(ack)));
-    exchange.setCopyRouter((node, usedRelay) ->
-        new BackupRouter(telemetry::getRecentState, localNode, node)
-            .findBackup(usedRelay, 0, 0, /* isLast= */ true)
-            .filter(backup -> backup.delayNanos() == 0)
-            .map(backup -> Objects.requireNonNullElse(backup.relay(), node)));
   }
 
   /** Must be called several times a second. */
