@@ -20,8 +20,8 @@ cache, follows a gateway's move and is merged among nodes. A column exists while
 an error at the source, like the guard of declared values. PostgreSQL drops it if no operator reads it, and evaluates cheaper conditions first.
 The error therefore comes at execution, not from `EXPLAIN`. A table with copies reads only the complete ones while one of them is reachable.
 
-**Limits.** A rename before a cluster's first import of that source looks like a column that is yet to be added; `crosswind check` has no
-history either, and warns of omitted columns. A name that returns after every source has dropped it reappears with the first source that adds it, and
+**Limits.** A rename before a cluster's first import of that source is [inferred from column numbers](bugs/bug-column-lost-before-the-first-import.md).
+`crosswind check` warns of omitted columns. A name that returns after every source has dropped it reappears with the first source that adds it, and
 `SELECT *` fails at the others until they follow. Losing the partition column, or an operand of a mapped expression, fails the whole table.
 
 **Unlisted partitions.** Only the operator knows whether a source's table of the same name belongs to the entry, so `check` and the log warn.

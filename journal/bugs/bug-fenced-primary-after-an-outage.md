@@ -6,8 +6,8 @@
 
 **Cause.** A fenced primary was passed over only while a writable one answered.
 
-**Fix.** The replacement is recorded in the `PromotionHistory`, and holds for as long as the server stays fenced. Two finds of that review stay open. A role's own `default_transaction_read_only` hides the server's, and an ordinary role cannot read the configuration files. A cascading standby cannot tell that its sender has lost the primary; only `replicas` can prove that.
+**Fix.** The replacement is recorded in the `PromotionHistory`, and holds for as long as the server stays fenced. That review also found [a hidden fence](bug-successor-that-cannot-be-asked.md) and [a stalled sender](bug-standby-behind-a-stalled-sender.md).
 
 **Cost.** None.
 
-**Test.** `SourceAccessTest.neverReturnsToAFencedPrimary`. `readWriteRefusesAFencedServerForAReadOnlyRole` and `OpenSourceBugsTest.cascadingStandbyIsNotReadBehindADisconnectedSender` are expected to fail.
+**Test.** `SourceAccessTest.neverReturnsToAFencedPrimary`.

@@ -6,7 +6,7 @@
 
 **Cause.** The identity was checked only at a login, and a warm pool needs none. It lacked the database. It hashed the catalog's settings, which a backend reads only at its start.
 
-**Fix.** A session logs in if it has not for 20 s, or 0.25 s for each database of the address. That login stays within the worker pool's limit: in a full pool it replaces the least used idle worker, or the next that is released. `LoginState` has the database's OID. A pooled backend is discarded if it started before this node first saw the current settings. Comparing values instead cannot see a custom setting that was removed. A login that fails does not end the session, because a password rotation causes that.
+**Fix.** A session logs in if it has not for 20 s, or 0.25 s for each database of the address. That login stays within the worker pool's limit: in a full pool it replaces the least used idle worker, or the next that is released. `LoginState` has the database's OID. A pooled backend is discarded if it started before this node first saw the current settings. Comparing values instead cannot see a custom setting that was removed. A login that fails does not end the session, because a password rotation causes that, but [a minute of failures](bug-successor-that-cannot-be-asked.md) stops new queries.
 
 **Cost.** Three logins a minute for each session, and at most four a second for a server. A node's first connection through a pooler closes the idle backends that it is given.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The fix trusted every stored text to be a source's output, although a write has no algebra to mark. It knew only literals, parameters and casts, and no row types of tables.
 
-**Fix.** A stored `geometry` or `geography` stays marked, so a source may parse it. A node accepts it only in PostGIS's hexadecimal form. JSON and XML functions that return an opaque value are refused, since no source evaluates them. Row types of tables count. An empty array, and a row whose opaque fields are NULL, make no such value; refusing the latter had failed `SessionEquivalenceTest`. For other opaque types a node cannot recognize the printed form, so a temporary table still returns the text that was written.
+**Fix.** A stored `geometry` or `geography` stays marked, so a source may parse it. A node accepts it only in PostGIS's hexadecimal form. JSON and XML functions that return an opaque value are refused, since no source evaluates them. Row types of tables count. An empty array, and a row whose opaque fields are NULL, make no such value; refusing the latter had failed `SessionEquivalenceTest`. For other opaque types a node cannot recognize the printed form, so `OpaqueValueCheck` refuses a write that stores a value which neither its query nor a temporary table has supplied.
 
-**Cost.** A regular expression for each stored geometry that a node reads.
+**Cost.** A regular expression for each stored geometry that a node reads. A write of a table with another opaque type reads all its values.
 
-**Test.** `SourceFunctionTest.temporaryTableReturnsNoUnparsedGeometry` and `nodeNeverComputesWithAStub`.
+**Test.** `SourceFunctionTest.temporaryTableReturnsNoUnparsedGeometry`, `temporaryTableReturnsNoUnparsedOpaqueValue`, `temporaryTableKeepsOnlyOpaqueValuesThatASourceHasPrinted` and `nodeNeverComputesWithAStub`.

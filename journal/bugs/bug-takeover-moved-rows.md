@@ -8,10 +8,10 @@
 
 **Fix.** It fails with `40001` if the partitions of the entry have changed, and the entry has or had several. Copies and source groups are exempt: each copy has all rows, and a group's members change without an edit.
 
-**Still open** if an entry with one table names another table now, and the old one has lost its rows. Failing these too was rejected: an entry is also pointed at a new table whose rows differ, and a takeover must then finish with the old one,
-as `RedefinedRelationTest` requires. The two cases differ only in writes at the old table, which a new snapshot cannot tell from ordinary ones. A retry after a lost snapshot keeps its plan's tables in the same way.
-The remedy is to delete moved rows only once the queries from before the edit have ended.
+An entry with one table that names another table now fails too. Its old table may have lost its rows or not, which a new snapshot cannot tell from ordinary writes, so the takeover tests that repointed an entry now edit its columns.
+A retry, a restart and a late first read keep the plan's tables without a new analysis. `MovedTableCheck` fails them if the first stage at an old source began over 2 s after the submission. Snapshots' own times are of the sources' clocks, and without the margin every edit would fail the queries just before it.
+An entry that was removed, or replaced by a view, is still read as it was.
 
-**Cost.** An HTTP query fails if it is taken over just while a partition is added or removed.
+**Cost.** A query fails if it is taken over or retried just while its entry is repointed, or a partition is added or removed.
 
-**Tests.** `RedefinedRelationTest.takeoverFailsAfterRowsHaveMovedToANewPartition`. `takeoverMissesNoRowAfterAWholeTableHasMoved` is expected to fail.
+**Tests.** In `RedefinedRelationTest`: `takeoverFailsAfterRowsHaveMovedToANewPartition`, `takeoverMissesNoRowAfterAWholeTableHasMoved` and `retryMissesNoRowAfterAWholeTableHasMoved`.

@@ -7,8 +7,8 @@
 
 **Cause.** `ResultUnions` decides whether a result has the order of a union. Its search for a sorted branch stopped at a set-returning projection, and its test for `SELECT *` did not follow the scan of a `WITH` query.
 
-**Fix.** The search passes every operator that `Orderings` says keeps its input's order, which is the test that the rest of the planner uses: also a window without keys, and a lateral join. The test for `SELECT *` follows `WITH` queries.
+**Fix.** The search passes every operator that `Orderings` says keeps its input's order, which is the test that the rest of the planner uses: also a window without keys, and a lateral join. The test for `SELECT *` follows `WITH` queries, and passes any select list, since `SELECT id FROM report` had lost the order too.
 
 **Cost.** Such a result waits for its earlier branches, as the equivalent subquery does.
 
-**Test.** The last two cases of `union-order.sql`.
+**Test.** The last three cases of `union-order.sql`.

@@ -26,6 +26,7 @@ import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.rules.Normalizer;
 import io.crosswind.planner.rules.Rule;
 import io.crosswind.planner.rules.RuleTrace;
+import io.crosswind.planner.rules.SourceClock;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
@@ -75,6 +76,7 @@ public final class LogicalQuery implements Capabilities {
         original == null ? new VariableAllocator(request.nextVariableId()) : original.allocator;
     if (original == null) {
       Relation unchecked = Normalizer.normalize(request, allocator);
+      SourceClock.checkSources(request.relation(), unchecked, request.catalog());
       Locator uncheckedLocator = createLocator(unchecked, this::isPushdownEnabled);
       deferringTables =
           DeferredErrors.listDeferringTables(

@@ -18,6 +18,7 @@ import io.crosswind.planner.schema.UserType;
 import io.crosswind.planner.schema.ValueType;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -50,14 +51,7 @@ public final class OpaqueInputs {
    * SQLSTATE 0A000 if it parses such a value from JSON or XML, which no source evaluates.
    */
   public static Relation markInputs(Relation relation, Catalog catalog) {
-    Set<String> typeNames = new HashSet<>();
-    for (UserType type : catalog.userTypes()) {
-      if (type.isOpaque()
-          || type.members().stream()
-              .anyMatch(member -> typeNames.contains(getElementName(member.type())))) {
-        typeNames.add(type.name());
-      }
-    }
+    Set<String> typeNames = listOpaqueTypes(catalog);
     if (typeNames.isEmpty()) {
       return relation;
     }
@@ -84,6 +78,32 @@ public final class OpaqueInputs {
             hasOpaquePart.test(node.type()) && !lacksOpaqueValue(node, hasOpaquePart, catalog)
                 ? markInput(node)
                 : node);
+  }
+
+  /** Returns the names of the opaque types, and of the types that contain one. */
+  private static Set<String> listOpaqueTypes(Catalog catalog) {
+    Set<String> typeNames = new HashSet<>();
+    for (UserType type : catalog.userTypes()) {
+      if (type.isOpaque()
+          || type.members().stream()
+              .anyMatch(member -> typeNames.contains(getElementName(member.type())))) {
+        typeNames.add(type.name());
+      }
+    }
+    return typeNames;
+  }
+
+  /**
+   * Returns the test for a stored text of {@code type} that only a source can have produced
+   * correctly, or empty if {@link #trustInputs} trusts no such text.
+   */
+  public static Optional<Predicate<String>> findUncheckedTexts(ValueType type, Catalog catalog) {
+    Set<String> typeNames = listOpaqueTypes(catalog);
+    Predicate<ValueType> hasOpaquePart = each -> typeNames.contains(getElementName(each));
+    return hasOpaquePart.test(type) && !CHECKED_TYPE.matcher(getElementName(type)).matches()
+        ? Optional.of(
+            text -> !lacksOpaqueValue(new Scalar.Constant(text, type), hasOpaquePart, catalog))
+        : Optional.empty();
   }
 
   /** Returns whether {@code node} is an empty array, or a row whose opaque fields are all NULL. */

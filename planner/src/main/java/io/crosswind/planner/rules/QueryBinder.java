@@ -26,7 +26,6 @@ import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableTraits;
 import io.crosswind.planner.schema.ValueType;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -90,7 +89,7 @@ public final class QueryBinder {
     for (TableName table : sourceClockTables) {
       if (clock.hasReadClock()
           || readsClockView
-          || (Collections.frequency(sourceClockTables, table) > 1 && hasCopies(table))) {
+          || (sourceClockTables.size() > 1 && hasCopies(table))) {
         throw new QueryException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "%s reads its source's now() in a function, or in a view that has security_barrier or whose tables the source role cannot read, so the query would see two times; read it once, in a WITH query, and write the query's own time as a constant"

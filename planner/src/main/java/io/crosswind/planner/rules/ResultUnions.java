@@ -37,13 +37,14 @@ final class ResultUnions {
   }
 
   /**
-   * Returns whether the analyzed {@code query} is a UNION ALL with at most WITH and LIMIT, or all
-   * columns of a WITH query that is one.
+   * Returns whether the analyzed {@code query} is a UNION ALL below at most WITH, LIMIT and select
+   * lists.
    */
   boolean isTopLevelUnion(Relation query) {
     return switch (query) {
       case With with -> isTopLevelUnion(with.body());
       case Limit limit -> limit.order().isEmpty() && isTopLevelUnion(limit.input());
+      case Project project -> !project.returnsSets() && isTopLevelUnion(project.input());
       case CommonTableScan scan -> {
         Relation definition = definitionsByTableId.get(scan.tableId());
         yield definition != null && isTopLevelUnion(definition);

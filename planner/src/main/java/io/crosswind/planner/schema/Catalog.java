@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     before one holds it
  * @param pendingImports what the sources that have never been imported can still change
  * @param viewColumns the columns of the views in the private PostgreSQL that holds this catalog
+ * @param nameReuses by logical table; one without any is absent
  */
 public record Catalog(
     long schemaVersion,
@@ -30,7 +31,8 @@ public record Catalog(
     @Nullable SourceProfile localProfile,
     PendingImports pendingImports,
     Map<TableName, List<Column>> viewColumns,
-    List<ForeignKey> foreignKeys) {
+    List<ForeignKey> foreignKeys,
+    Map<TableName, List<NameReuse>> nameReuses) {
   private static final Set<String> BYTE_ORDER_COLLATIONS = Set.of("C", "POSIX", "ucs_basic");
 
   /** Creates a catalog without views. */
@@ -55,7 +57,8 @@ public record Catalog(
         localProfile,
         pendingImports,
         Map.of(),
-        List.of());
+        List.of(),
+        Map.of());
   }
 
   /** Creates a catalog that no private PostgreSQL holds yet. */
@@ -92,7 +95,8 @@ public record Catalog(
         localProfile,
         pendingImports,
         viewColumns,
-        foreignKeys);
+        foreignKeys,
+        nameReuses);
   }
 
   public Catalog withViewColumns(Map<TableName, List<Column>> newViewColumns) {
@@ -107,7 +111,8 @@ public record Catalog(
         localProfile,
         pendingImports,
         newViewColumns,
-        foreignKeys);
+        foreignKeys,
+        nameReuses);
   }
 
   public Catalog withForeignKeys(List<ForeignKey> newForeignKeys) {
@@ -122,7 +127,24 @@ public record Catalog(
         localProfile,
         pendingImports,
         viewColumns,
-        newForeignKeys);
+        newForeignKeys,
+        nameReuses);
+  }
+
+  public Catalog withNameReuses(Map<TableName, List<NameReuse>> newNameReuses) {
+    return new Catalog(
+        schemaVersion,
+        locale,
+        tables,
+        sources,
+        userTypes,
+        collationDefinitions,
+        unavailableTables,
+        localProfile,
+        pendingImports,
+        viewColumns,
+        foreignKeys,
+        newNameReuses);
   }
 
   /** Returns the definitions that this catalog assumes for tables that {@code source} has. */

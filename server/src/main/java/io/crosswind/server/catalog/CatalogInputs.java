@@ -2,7 +2,6 @@ package io.crosswind.server.catalog;
 
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
-import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.LogicalTable;
@@ -14,8 +13,6 @@ import io.crosswind.server.query.RestoredCatalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What one catalog was merged from. {@code config} includes the {@link GroupTables}. */
@@ -62,10 +59,13 @@ record CatalogInputs(
           throw new QueryException(omission);
         }
         if (hasLostSource(pinned)) {
-          throw createFailure(pinned.table(), "one of its sources was removed or has another url");
+          throw pinned
+              .table()
+              .createEditFailure("one of its sources was removed or has another url");
         }
-        if (isRepartitioned(pinned.table())) {
-          throw createFailure(pinned.table(), "its rows may have moved between its partitions");
+        // The old tables would be read in new snapshots.
+        if (pinned.table().isMovedIn(config)) {
+          throw pinned.table().createMoveFailure();
         }
         editedTables.add(pinned.table());
       }
@@ -87,45 +87,19 @@ record CatalogInputs(
     for (PinnedTable pinned : pinnedTables) {
       if (editedTables.contains(pinned.table())
           && pinned.definitionsHash() != hashDefinitions(pinned.table(), restored)) {
-        throw createFailure(pinned.table(), "its source tables have changed or cannot be checked");
+        throw pinned
+            .table()
+            .createEditFailure("its source tables have changed or cannot be checked");
       }
     }
     for (TableConfig table : editedTables) {
       if (!restored.userTypes().equals(base.userTypes())) {
-        throw createFailure(table, "a type now has its name");
+        throw table.createEditFailure("a type now has its name");
       }
     }
     return new RestoredCatalog(
         base.schemaVersion(),
         restored,
         editedTables.stream().map(CatalogInputs::qualifyName).toList());
-  }
-
-  /**
-   * The old partitions would be read in new snapshots, which lack the rows that have moved out. A
-   * group's members change without an edit, and each copy has all rows.
-   */
-  private boolean isRepartitioned(TableConfig old) {
-    return old.group() == null
-        && !old.isCopied()
-        && config.tables().stream()
-            .filter(current -> current.name().equals(old.name()) && !current.isCopied())
-            .filter(current -> old.partitions().size() > 1 || current.partitions().size() > 1)
-            .anyMatch(current -> !listLocations(current).equals(listLocations(old)));
-  }
-
-  private static Set<List<Object>> listLocations(TableConfig table) {
-    return table.partitions().stream()
-        .map(each -> List.<Object>of(each.source(), each.table(), Set.copyOf(each.values())))
-        .collect(Collectors.toSet());
-  }
-
-  private static QueryException createFailure(TableConfig table, String cause) {
-    return new QueryException(
-        QueryError.of(
-                SqlState.SERIALIZATION_FAILURE,
-                "table \"%s\" was reconfigured after the query's submission, and %s; submit the query again"
-                    .formatted(table.name(), cause))
-            .withKind(QueryError.Kind.PERMANENT));
   }
 }

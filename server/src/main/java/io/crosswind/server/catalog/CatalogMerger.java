@@ -16,6 +16,7 @@ import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.DatabaseLocale;
 import io.crosswind.planner.schema.ForeignKey;
 import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.NameReuse;
 import io.crosswind.planner.schema.PendingImports;
 import io.crosswind.planner.schema.ServerEnvironment;
 import io.crosswind.planner.schema.SourceProfile;
@@ -122,6 +123,7 @@ final class CatalogMerger {
             locale.equals(decidedLocale) ? List.of() : Locales.listDecidingSources(config, schemas),
             pendingSourcesByTable);
     List<ForeignKey> foreignKeys = ForeignKeyMerger.mergeForeignKeys(schemas, tables.values());
+    Map<TableName, List<NameReuse>> nameReuses = NameReuses.mapReuses(schemas, tables.values());
     List<Object> definitions =
         List.of(
             pendingImports,
@@ -130,6 +132,7 @@ final class CatalogMerger {
             types.listTypes(),
             types.listCollationDefinitions(),
             unavailableTables,
+            nameReuses,
             foreignKeys.hashCode());
     return new Catalog(
             hashSchema(definitions, tables.values()),
@@ -141,7 +144,8 @@ final class CatalogMerger {
             Collections.unmodifiableMap(unavailableTables),
             null,
             pendingImports)
-        .withForeignKeys(foreignKeys);
+        .withForeignKeys(foreignKeys)
+        .withNameReuses(nameReuses);
   }
 
   private static LogicalTable getSourceTable(TableName name, SourceTable stored, TypeMerger types) {

@@ -104,6 +104,9 @@ final class PartitionMerger {
     if (config.group() != null) {
       imported.putAll(markMissingColumns());
     }
+    imported.putAll(
+        new EarlyColumnLosses(imported.values(), states, this::lacksColumn)
+            .markLostColumns(config.name()));
     imported.putAll(markInconvertibleColumns());
     List<Column> columns = mergeColumns();
     if (config.isCopied()) {
@@ -126,12 +129,23 @@ final class PartitionMerger {
         name, columns, findPrimaryKey(partitions, columns), config.partitionColumn(), partitions);
   }
 
-  /** Omits the copies that have lost one of {@code columns}, if a complete one is reachable. */
+  /** Returns whether the table's files are empty, as before a new group member has been loaded. */
+  private static boolean isUnloaded(SourceTable table) {
+    return table.isHeap() && table.pageCount() == 0 && table.rowCount() == 0;
+  }
+
+  /**
+   * Omits the empty copies unless all are, and those that have lost one of {@code columns} if a
+   * complete one is reachable.
+   */
   private List<StoredPartition> selectCopies(List<Column> columns) {
-    List<StoredPartition> copies =
+    List<StoredPartition> described =
         imported.values().stream()
             .filter(copy -> !undescribedSources.contains(copy.stored().source()))
             .toList();
+    List<StoredPartition> loaded =
+        described.stream().filter(copy -> !isUnloaded(copy.stored())).toList();
+    List<StoredPartition> copies = loaded.isEmpty() ? described : loaded;
     List<StoredPartition> completeCopies =
         copies.stream()
             .filter(copy -> columns.stream().map(Column::name).noneMatch(copy::hasLostColumn))

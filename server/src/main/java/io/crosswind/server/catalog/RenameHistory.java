@@ -73,7 +73,7 @@ final class RenameHistory {
     Map<TableName, TableOid> previousIdsByName =
         Maps.uniqueIndex(previous.tableOids(), TableOid::name);
     return imported.withTableOids(
-        imported.tableOids().stream()
+        NameReuses.recordFormerColumns(previous, imported).stream()
             .map(id -> {
               TableOid previousId = previousIds.get(id.oid());
               TableOid namesake = previousIdsByName.get(id.name());

@@ -316,7 +316,9 @@ public final class SourceChecker {
 
   private void reportCopies(List<TableConfig> tables, Map<String, List<SourceTable>> groups) {
     Map<String, Integer> contentCounts =
-        inspections.countDistinctContents(groups, /* readsAllRows= */ false);
+        Maps.transformValues(
+            inspections.compareContents(groups, /* readsAllRows= */ false),
+            SourceInspections.Contents::distinctCount);
     for (TableConfig table : tables) {
       int contentCount = contentCounts.getOrDefault(table.name(), 0);
       if (table.isCopied()

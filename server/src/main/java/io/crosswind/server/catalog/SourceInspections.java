@@ -2,6 +2,7 @@ package io.crosswind.server.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.crosswind.planner.error.QueryException;
@@ -14,21 +15,25 @@ import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.SourceDriver;
 import io.crosswind.server.source.SourceErrors;
 import io.crosswind.server.source.SourceSchema;
+import io.crosswind.server.source.TableInspector.RowHashes;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /** Connects to configured servers directly, without a cluster. */
 record SourceInspections(SourceDriver driver, ClusterConfig config) {
   private static final int MAX_CONCURRENT_SERVER_COUNT = 16;
-  private static final String UNREADABLE = "unreadable";
+  private static final RowHashes UNREADABLE = createMarker("unreadable");
 
   /**
    * Larger tables are sampled by their first rows in key order, if every source has the same order.
@@ -76,11 +81,26 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
   }
 
   /**
-   * Returns, for each of {@code groups} whose tables can be compared, the number of distinct
-   * nonempty contents among them; an empty table counts as distinct from all others. Large tables
-   * are sampled, and views omitted, unless {@code readsAllRows}.
+   * @param distinctCount the number of distinct contents; an empty table is distinct from all
+   *     others
+   * @param hasCommonRow whether two of the tables are known to have an equal row
    */
-  Map<String, Integer> countDistinctContents(
+  record Contents(int distinctCount, boolean hasCommonRow) {
+    private static Contents compare(Collection<RowHashes> hashes) {
+      ToIntFunction<Function<RowHashes, String>> counter =
+          field -> Set.copyOf(Collections2.transform(hashes, field::apply)).size();
+      return new Contents(
+          counter.applyAsInt(RowHashes::sum),
+          Math.min(counter.applyAsInt(RowHashes::min), counter.applyAsInt(RowHashes::max))
+              < hashes.size());
+    }
+  }
+
+  /**
+   * Compares the tables of each of {@code groups} for which that is possible. Large tables are
+   * sampled, and views omitted, unless {@code readsAllRows}.
+   */
+  Map<String, Contents> compareContents(
       Map<String, List<SourceTable>> groups, boolean readsAllRows) {
     Map<String, List<SourceTable>> comparable =
         Maps.filterValues(
@@ -90,10 +110,11 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
                     && tables.stream()
                         .allMatch(table ->
                             !table.traits().readsForeignTable()
+                                && !table.columns().isEmpty()
                                 && (table.traits().isView()
                                     ? readsAllRows && isSmall(tables)
                                     : readsAllRows || isSmall(tables) || hasSampleKey(table))));
-    Map<String, Set<String>> hashes = new ConcurrentHashMap<>();
+    Map<String, Collection<RowHashes>> hashes = new ConcurrentHashMap<>();
     Map<String, List<Map.Entry<String, SourceTable>>> work =
         comparable.entrySet().stream()
             .flatMap(
@@ -108,14 +129,14 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
                   for (Map.Entry<String, SourceTable> entry :
                       requireNonNull(work.get(server.name()))) {
                     hashes
-                        .computeIfAbsent(entry.getKey(), _ -> ConcurrentHashMap.newKeySet())
+                        .computeIfAbsent(entry.getKey(), _ -> new ConcurrentLinkedQueue<>())
                         .add(
                             hashRows(
                                     reader,
                                     entry.getValue(),
                                     readsAllRows
                                         || isSmall(requireNonNull(groups.get(entry.getKey()))))
-                                .orElse("empty " + server.name()));
+                                .orElse(createMarker("empty " + server.name())));
                   }
                   return true;
                 }));
@@ -124,10 +145,14 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
     hashes
         .entrySet()
         .removeIf(entry ->
-            entry.getValue().size() > 1
+            Set.copyOf(entry.getValue()).size() > 1
                 && !requireNonNull(groups.get(entry.getKey())).stream()
                     .allMatch(table -> table.traits().isDeterministic()));
-    return Maps.transformValues(hashes, Set::size);
+    return Map.copyOf(Maps.transformValues(hashes, Contents::compare));
+  }
+
+  private static RowHashes createMarker(String text) {
+    return new RowHashes(text, text, text);
   }
 
   private static boolean hasSampleKey(SourceTable table) {
@@ -153,7 +178,7 @@ record SourceInspections(SourceDriver driver, ClusterConfig config) {
     return tables.stream().allMatch(table -> table.rowCount() <= MAX_HASHED_ROW_COUNT);
   }
 
-  private static Optional<String> hashRows(
+  private static Optional<RowHashes> hashRows(
       SchemaReader reader, SourceTable table, boolean readsAllRows) {
     Function<String, String> toSql =
         name -> table.mapping().expressions().getOrDefault(name, SqlText.quoteIdentifier(name));

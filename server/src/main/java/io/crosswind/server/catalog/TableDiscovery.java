@@ -13,6 +13,7 @@ import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableMapping;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.catalog.SourceInspections.Contents;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.source.PartitionGuard;
@@ -41,6 +42,9 @@ public final class TableDiscovery {
   /** Large tables that cannot be sampled are read only if their estimated sizes are this close. */
   private static final double MAX_COPY_ROW_COUNT_RATIO = 1.2;
 
+  private static final String UNDECIDED_NOTE =
+      "Its entry has \"copies: undecided\", and the file does not load until you decide: see crosswind check.";
+
   private final SourceInspections inspections;
   private final Map<String, SourceState> states;
   private final Map<String, SourceSchema> schemas;
@@ -50,9 +54,14 @@ public final class TableDiscovery {
   /**
    * The tables that work with the sources as they are, and what the operator should review. {@code
    * locale} is null unless the sources' locales differ, so that a node's own choice would depend on
-   * which of them it has reached.
+   * which of them it has reached. {@code undecidedNames} are the tables that may be copies or
+   * partitions.
    */
-  public record Proposal(List<TableConfig> tables, List<String> notes, @Nullable String locale) {}
+  public record Proposal(
+      List<TableConfig> tables,
+      Set<String> undecidedNames,
+      List<String> notes,
+      @Nullable String locale) {}
 
   private TableDiscovery(SourceInspections inspections) {
     this.inspections = inspections;
@@ -79,24 +88,26 @@ public final class TableDiscovery {
       tables.put(name, mapColumns(name, group));
       mappedGroups.put(name, keepCommonColumns(group));
     });
-    Map<String, Integer> sampleCounts =
-        inspections.countDistinctContents(mappedGroups, /* readsAllRows= */ false);
-    Map<String, Integer> contentCounts =
-        inspections.countDistinctContents(
+    Map<String, Contents> samples =
+        inspections.compareContents(mappedGroups, /* readsAllRows= */ false);
+    Map<String, Contents> contents =
+        inspections.compareContents(
             Maps.filterKeys(
                 mappedGroups,
                 name ->
-                    sampleCounts.containsKey(name)
-                        ? sampleCounts.get(name) == 1
+                    samples.containsKey(name)
+                        ? samples.get(name).distinctCount() == 1
                         : hasSimilarRowCounts(requireNonNull(groups.get(name)))),
             /* readsAllRows= */ true);
     List<String> differingNames = new ArrayList<>();
+    Set<String> undecidedNames = new HashSet<>();
     tables.replaceAll((name, table) -> {
-      boolean hasEqualRows = contentCounts.getOrDefault(name, 0) == 1;
+      boolean hasEqualRows = contents.containsKey(name) && contents.get(name).distinctCount() == 1;
       if (hasEqualRows && !table.optionalColumns().isEmpty()) {
+        undecidedNames.add(name);
         notes.add(
-            "\"%s\" is listed as partitions, although its sources differ only in the columns %s. If they are copies, change the key partitions to copies."
-                .formatted(name, table.optionalColumns()));
+            "\"%s\" is listed as partitions, although its sources differ only in the columns %s. %s"
+                .formatted(name, table.optionalColumns(), UNDECIDED_NOTE));
       } else if (hasEqualRows) {
         notes.add(
             "\"%s\" has the same rows in each of its sources, and is listed as copies."
@@ -108,21 +119,20 @@ public final class TableDiscovery {
         return table;
       }
       TableConfig declared = declareValues(table, requireNonNull(groups.get(name)));
-      if (declared.partitionColumn() == null
-          && !sampleCounts.containsKey(name)
-          && !contentCounts.containsKey(name)) {
+      Contents compared = contents.containsKey(name) ? contents.get(name) : samples.get(name);
+      if (declared.partitionColumn() != null) {
+        return declared;
+      }
+      if (compared == null) {
         notes.add(
             "\"%s\" is listed as partitions, but its rows were not compared. If its sources hold the same rows, change the key partitions to copies."
                 .formatted(name));
-      } else if (declared.partitionColumn() == null && !hasEqualRows) {
-        int contentCount = contentCounts.getOrDefault(name, sampleCounts.getOrDefault(name, 0));
-        if (contentCount < table.partitions().size()) {
-          notes.add(
-              "\"%s\" is listed as partitions, although some of its sources appear to hold the same rows, which totals and joins would repeat. If they are copies, make them equal and change the key partitions to copies."
-                  .formatted(name));
-        } else {
-          differingNames.add(name);
-        }
+      } else if (!compared.hasCommonRow()) {
+        differingNames.add(name);
+      } else if (undecidedNames.add(name)) {
+        notes.add(
+            "\"%s\" is listed as partitions, although some of its sources appear to hold the same rows, which totals and joins would repeat. %s"
+                .formatted(name, UNDECIDED_NOTE));
       }
       return declared;
     });
@@ -132,7 +142,10 @@ public final class TableDiscovery {
               .formatted(differingNames));
     }
     return new Proposal(
-        List.copyOf(tables.values()), notes, Locales.findMajorityName(schemas.values()));
+        List.copyOf(tables.values()),
+        undecidedNames,
+        notes,
+        Locales.findMajorityName(schemas.values()));
   }
 
   /**

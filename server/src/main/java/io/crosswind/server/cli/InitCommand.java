@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -110,7 +111,7 @@ final class InitCommand implements Callable<Integer> {
     }
     ClusterConfig config;
     List<String> notes = new ArrayList<>();
-    document.putAll(new SectionWriter(sources, List.of()).describeSections());
+    document.putAll(new SectionWriter(sources, List.of(), Set.of()).describeSections());
     Files.writeString(configFile, formatYaml(document), StandardOpenOption.CREATE_NEW);
     try {
       config = ConfigLoader.loadConfig(configFile);
@@ -118,7 +119,7 @@ final class InitCommand implements Callable<Integer> {
       if (proposal.locale() != null) {
         document.put("postgres", Map.of("locale", proposal.locale()));
       }
-      var writer = new SectionWriter(sources, proposal.tables());
+      var writer = new SectionWriter(sources, proposal.tables(), proposal.undecidedNames());
       Map<String, Object> sections = writer.describeSections();
       document.keySet().removeAll(sections.keySet());
       document.putAll(sections);

@@ -31,11 +31,13 @@ final class SectionWriter {
 
   private final List<Source> sources;
   private final List<TableConfig> tables;
+  private final Set<String> undecidedNames;
   private final Map<String, List<Source>> groups = new LinkedHashMap<>();
   private final Map<String, Set<String>> tableNamesBySource = new HashMap<>();
   private final List<String> notes = new ArrayList<>();
 
-  SectionWriter(List<Source> sources, List<TableConfig> tables) {
+  SectionWriter(List<Source> sources, List<TableConfig> tables, Set<String> undecidedNames) {
+    this.undecidedNames = undecidedNames;
     this.sources = sources;
     this.tables = tables;
     for (List<Source> members : clusterSources()) {
@@ -207,6 +209,9 @@ final class SectionWriter {
                 name -> 2 * listMissingMembers(name, tableSources).size() < getMembers(name).size())
             .max(Comparator.comparingInt(name -> getMembers(name).size()));
     group.ifPresent(name -> entry.put("group", name));
+    if (undecidedNames.contains(table.name())) {
+      entry.put("copies", TableConfig.UNDECIDED_COPIES);
+    }
     if (table.partitionColumn() != null) {
       entry.put("partition_column", table.partitionColumn());
     }

@@ -1,8 +1,14 @@
 package io.crosswind.server.config;
 
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
+import io.crosswind.planner.error.SqlState;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +30,8 @@ public record TableConfig(
     List<Partition> partitions,
     @Nullable String group,
     boolean keepsLastProof) {
+  /** What init writes for the key copies if only the operator can tell. No node accepts it. */
+  public static final String UNDECIDED_COPIES = "undecided";
 
   /** Creates a table that keeps no last proof. */
   public TableConfig(
@@ -40,6 +48,51 @@ public record TableConfig(
   /** Returns whether the values of {@code partition} are those of its source's CHECK constraint. */
   public boolean derivesValues(Partition partition) {
     return group != null && partitionColumn != null && partition.values().isEmpty();
+  }
+
+  /**
+   * Returns whether the entry of this name in {@code config} lets rows move out of this entry's
+   * tables. A group's members change without an edit, and each copy has all rows, so those count
+   * only if none of their tables remains.
+   */
+  public boolean isMovedIn(ClusterConfig config) {
+    return config.tables().stream()
+        .filter(current -> current.name.equals(name))
+        .anyMatch(current ->
+            Collections.disjoint(listTables(), current.listTables())
+                || (group == null
+                    && !isCopied
+                    && !current.isCopied
+                    && partitions.size() + current.partitions.size() > 2
+                    && !mapValues().equals(current.mapValues())));
+  }
+
+  public QueryException createMoveFailure() {
+    return createEditFailure("its rows may have moved between its partitions or to another table");
+  }
+
+  public QueryException createEditFailure(String cause) {
+    return new QueryException(
+        QueryError.of(
+                SqlState.SERIALIZATION_FAILURE,
+                "table \"%s\" was reconfigured after the query's submission, and %s; submit the query again"
+                    .formatted(name, cause))
+            .withKind(QueryError.Kind.PERMANENT));
+  }
+
+  private Set<List<String>> listTables() {
+    return mapValues().keySet();
+  }
+
+  /** Each key has a source, a schema and a table. */
+  private Map<List<String>, Set<String>> mapValues() {
+    Map<List<String>, Set<String>> values = new HashMap<>();
+    for (Partition each : partitions) {
+      values.put(
+          List.of(each.source(), Objects.requireNonNullElse(each.schema(), "public"), each.table()),
+          Set.copyOf(each.values()));
+    }
+    return values;
   }
 
   /**

@@ -40,6 +40,16 @@ record TableParser(Set<String> sourceNames, Map<String, List<String>> membersByG
     String name = nameParser.apply(table.getValue("name"));
     Optional<YamlValue> group = table.findValue("group");
     List<YamlValue> entries = new ArrayList<>(table.listItems("partitions"));
+    if (table
+        .findValue("copies")
+        .filter(value -> !value.isList() && value.asString().equals(TableConfig.UNDECIDED_COPIES))
+        .isPresent()) {
+      throw table
+          .getValue("copies")
+          .createError(
+              "the sources of table \"%s\" have rows in common. If they are partitions, delete this key. If they are copies, make them equal, and rename the key partitions to copies instead, or write copies: true if there is none"
+                  .formatted(name));
+    }
     Optional<YamlValue> copiesFlag =
         table.findValue("copies").filter(value -> group.isPresent() && !value.isList());
     List<YamlValue> copies = copiesFlag.isPresent() ? List.of() : table.listItems("copies");

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.NameReuse;
 import io.crosswind.planner.schema.UserType;
 import io.crosswind.server.dependency.TypeUsage.Kind;
 import io.crosswind.server.lexer.SqlLexer;
@@ -46,6 +47,7 @@ public final class DependencyCheck {
       ViewDefinition view,
       String sql,
       Catalog catalog) {
+    view.inputs().forEach(input -> checkNames(input, catalog));
     if (!view.typeBindings().isEmpty()
         || !view.enumLabels().isEmpty()
         || !view.attributeNames().isEmpty()) {
@@ -53,6 +55,17 @@ public final class DependencyCheck {
           .checkUsages(
               TypeUsage.readViewUsages(pipeline, quotedName, sql, catalog),
               CatalogObjects.mapObjects(catalog));
+    }
+  }
+
+  private static void checkNames(ViewDefinition.Input input, Catalog catalog) {
+    Set<String> savedIds = Set.copyOf(input.formerOwnerIds());
+    for (NameReuse reuse : input.listNameReuses(catalog)) {
+      if (!savedIds.contains(reuse.formerOwnerId())) {
+        throw new QueryException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            reuse.description() + ", and another has its name now; replace the view");
+      }
     }
   }
 

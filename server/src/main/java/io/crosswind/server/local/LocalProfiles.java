@@ -72,7 +72,8 @@ final class LocalProfiles {
             catalog.unavailableTables(),
             local,
             catalog.pendingImports())
-        .withForeignKeys(catalog.foreignKeys());
+        .withForeignKeys(catalog.foreignKeys())
+        .withNameReuses(catalog.nameReuses());
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.crosswind.server.query;
 
+import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.NameReuse;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.TableName;
 import java.util.List;
@@ -26,8 +28,32 @@ public record ViewDefinition(
     @Nullable Origin origin,
     Map<String, List<String>> attributeNames,
     List<TypeBinding> typeBindings) {
-  /** A relation, the names of its columns in their order, and the types of those that are read. */
-  public record Input(TableName name, List<String> columns, Map<String, String> readTypes) {}
+  /**
+   * A relation, the names of its columns in their order, and the types of those that are read.
+   *
+   * @param formerOwnerIds those of {@link #listNameReuses} when the view was saved
+   */
+  public record Input(
+      TableName name,
+      List<String> columns,
+      Map<String, String> readTypes,
+      List<String> formerOwnerIds) {
+    public Input(TableName name, List<String> columns, Map<String, String> readTypes) {
+      this(name, columns, readTypes, List.of());
+    }
+
+    /** Returns the reused names behind this relation and the columns that are read. */
+    public List<NameReuse> listNameReuses(Catalog catalog) {
+      return catalog.nameReuses().getOrDefault(name, List.of()).stream()
+          .filter(reuse -> reuse.column() == null || readTypes.containsKey(reuse.column()))
+          .toList();
+    }
+
+    public Input recordNameReuses(Catalog catalog) {
+      List<String> ids = listNameReuses(catalog).stream().map(NameReuse::formerOwnerId).toList();
+      return new Input(name, columns, readTypes, ids);
+    }
+  }
 
   /** A client's query, the column list of its CREATE VIEW, and its session's settings. */
   public record Origin(String sql, List<String> columns, SessionSettings settings) {}

@@ -21,6 +21,9 @@ final class LagMonitor {
   /** A primary has no lag, so its thread wakes only for a new session, or to notice a shutdown. */
   private static final Duration PRIMARY_LAG_INTERVAL = Duration.ofSeconds(30);
 
+  private static final String IDLE_PRIMARY_HINT =
+      "; if its primary is idle, make that the source's url and list this server under replicas";
+
   private final String serverName;
   private final boolean isReplica;
   private final Reconnector reconnector;
@@ -93,7 +96,8 @@ final class LagMonitor {
                       .orElse(
                           "the replica's lag is unknown: it does not follow a reachable primary")
                   : "the replica was last proven current %.1f s ago; the limit is %.1f s"
-                      .formatted(lagSeconds, maxLagSeconds.getAsDouble())));
+                          .formatted(lagSeconds, maxLagSeconds.getAsDouble())
+                      + (isReplica ? "" : IDLE_PRIMARY_HINT)));
     }
   }
 

@@ -27,7 +27,8 @@ public interface ServerSession extends AutoCloseable {
    * @param commitAgeSeconds the age of the last replayed commit by the standby's clock; infinite if
    *     there is none
    * @param commitEpochSeconds the time of that commit by the primary's clock; 0 if there is none
-   * @param transferSeconds how long the primary's last message was under way; 0 if that is unknown
+   * @param transferSeconds how long ago the primary's log can have ended at {@code receivedOffset};
+   *     0 if nothing shows a delay
    */
   record RecoveryProgress(
       @Nullable Long receivedOffset,

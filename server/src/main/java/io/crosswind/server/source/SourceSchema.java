@@ -50,6 +50,8 @@ public record SourceSchema(
    * @param columnNumbers for each column, a number that a rename keeps; empty if unknown
    * @param formerNames the names that earlier imports saw
    * @param columnRenames the same for its columns
+   * @param lastColumnNumber the highest column number, also of a dropped column; 0 if unknown
+   * @param formerColumns the columns that have been renamed or dropped since an earlier import
    */
   public record TableOid(
       TableName name,
@@ -57,9 +59,12 @@ public record SourceSchema(
       List<Long> originOids,
       List<Integer> columnNumbers,
       List<TableName> formerNames,
-      List<ColumnRename> columnRenames) {
-    /** A stored record may lack the lists, and a new import lacks the last two. */
+      List<ColumnRename> columnRenames,
+      int lastColumnNumber,
+      List<FormerColumn> formerColumns) {
+    /** A stored record may lack the lists, and a new import lacks those of its history. */
     public TableOid {
+      formerColumns = Objects.requireNonNullElse(formerColumns, List.of());
       originOids = Objects.requireNonNullElse(originOids, List.of());
       columnNumbers = Objects.requireNonNullElse(columnNumbers, List.of());
       formerNames = Objects.requireNonNullElse(formerNames, List.of());
@@ -68,15 +73,31 @@ public record SourceSchema(
 
     /** Creates the record of a table that shares no rows. */
     public static TableOid ofPlainTable(TableName name, long oid) {
-      return new TableOid(name, oid, List.of(oid), List.of(), List.of(), List.of());
+      return new TableOid(name, oid, List.of(oid), List.of(), List.of(), List.of(), 0, List.of());
     }
 
     public TableOid withRenames(List<TableName> names, List<ColumnRename> renames) {
-      return new TableOid(name, oid, originOids, columnNumbers, names, renames);
+      return new TableOid(
+          name, oid, originOids, columnNumbers, names, renames, lastColumnNumber, formerColumns);
+    }
+
+    public TableOid withFormerColumns(List<FormerColumn> columns) {
+      return new TableOid(
+          name,
+          oid,
+          originOids,
+          columnNumbers,
+          formerNames,
+          columnRenames,
+          lastColumnNumber,
+          columns);
     }
   }
 
   public record ColumnRename(String formerName, String name) {}
+
+  /** The column {@code number} of the table {@code tableOid} once had {@code name}. */
+  public record FormerColumn(String name, long tableOid, int number) {}
 
   /**
    * What earlier imports saw, and {@link TableOid} cannot record.

@@ -1,5 +1,6 @@
 package io.crosswind.server.source;
 
+import com.google.common.base.Splitter;
 import io.crosswind.planner.schema.ValueType;
 import java.util.List;
 import java.util.Optional;
@@ -51,5 +52,16 @@ public interface TableInspector {
    *
    * @param sampleKey empty for all rows; otherwise only the first rows in this order are read
    */
-  Optional<String> hashRows(List<String> expressions, List<String> sampleKey);
+  Optional<RowHashes> hashRows(List<String> expressions, List<String> sampleKey);
+
+  /**
+   * The sum and the extremes of the rows' hashes. Two tables with an equal extreme have a row in
+   * common, which is likely if they share most of their rows.
+   */
+  record RowHashes(String sum, String min, String max) {
+    public static RowHashes parseText(String text) {
+      List<String> fields = Splitter.on(' ').splitToList(text);
+      return new RowHashes(fields.get(0), fields.get(1), fields.get(2));
+    }
+  }
 }

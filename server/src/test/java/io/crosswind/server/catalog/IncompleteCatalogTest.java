@@ -135,10 +135,46 @@ class IncompleteCatalogTest {
   }
 
   @Test
+  void emptyTableDoesNotServeAsACopy() throws Exception {
+    server.executeScript("eu", "CREATE TABLE carriers (id int)");
+    server.executeScript("us", "CREATE TABLE carriers AS SELECT 7 AS id");
+    startNode("tables: [{name: carriers, copies: [{source: eu}, {source: us}]}]\n");
+    awaitAnswer("TABLE us.carriers", "7");
+    assertThat(node.query("SELECT sum(id) FROM carriers, eu.parcels")).isEqualTo("7");
+
+    server.executeScript("eu", "INSERT INTO carriers VALUES (7)");
+    disconnectSource("us");
+    awaitAnswer("TABLE carriers", "7");
+  }
+
+  @Test
   @ExpectedToFail(
-      value =
-          "a column that one source lacks at its first import looks like one that it has yet to add",
+      value = "only the operator knows whether an unlisted table of the same name is a partition",
       withExceptions = AssertionError.class)
+  void totalDoesNotSilentlyOmitAnUnlistedPartition() throws Exception {
+    startNode(PARTITIONED_TABLE.replace(", {source: us, values: [us]}", ""));
+    awaitAnswer("SELECT count(*) FROM us.parcels", "1");
+    assertThat(node.query("SELECT count(*) FROM parcels")).isNotEqualTo("1");
+  }
+
+  @Test
+  void starKeepsAColumnThatWasDroppedBeforeTheFirstImport() throws Exception {
+    server.executeScript("us", "ALTER TABLE parcels DROP weight");
+    startNode(PARTITIONED_TABLE);
+    awaitAnswer("SELECT count(*) FROM parcels", "2");
+    assertThat(node.query("SELECT * FROM parcels WHERE region = 'eu'")).isEqualTo("eu|1500");
+    assertThat(node.query("TABLE parcels")).matches("(?s)42703 .*source \"us\".*\"weight\".*");
+  }
+
+  @Test
+  void starOmitsAColumnThatASourceHasYetToAddAtTheFirstImport() throws Exception {
+    server.executeScript("us", "ALTER TABLE parcels ADD note text");
+    startNode(PARTITIONED_TABLE);
+    awaitAnswer("SELECT count(*) FROM parcels", "2");
+    assertThat(node.query("SELECT * FROM parcels WHERE region = 'us'")).isEqualTo("us|1500");
+  }
+
+  @Test
   void starDoesNotSilentlyOmitAColumnThatWasRenamedBeforeTheFirstImport() throws Exception {
     server.executeScript("us", "ALTER TABLE parcels RENAME weight TO grams");
     startNode(PARTITIONED_TABLE);

@@ -1,6 +1,7 @@
 package io.crosswind.server.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import io.crosswind.server.config.CertificateAuthority;
@@ -37,7 +38,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs {@code crosswind init} and {@code crosswind check} on two databases that have grown apart.
@@ -121,7 +121,7 @@ class InitAndCheckTest {
   }
 
   @Test
-  void initListsOnlyTablesWithEqualColumnsAndAllRowsEqualAsCopies() {
+  void initListsOnlyTablesWithEqualColumnsAndAllRowsEqualAsCopies() throws IOException {
     for (String name : List.of("east", "west")) {
       server.executeScript("postgres", "CREATE DATABASE " + name);
       server.executeScript(
@@ -135,7 +135,10 @@ class InitAndCheckTest {
     }
     String url = "postgresql://reader@127.0.0.1:%d/".formatted(server.getPort());
     runCommand(directory, "init", url + "east", url + "west");
-    assertThat(ConfigLoader.loadConfig(directory.resolve("crosswind.yaml")).tables())
+    Path file = directory.resolve("crosswind.yaml");
+    assertThat(Files.readAllLines(file)).filteredOn("  copies: undecided"::equals).hasSize(2);
+    Files.writeString(file, Files.readString(file).replace("  copies: undecided\n", ""));
+    assertThat(ConfigLoader.loadConfig(file).tables())
         .extracting(TableConfig::isCopied)
         .containsExactly(false, false);
   }
@@ -207,13 +210,31 @@ class InitAndCheckTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "init only prints a note, and writes a file under which joins repeat each row",
-      withExceptions = AssertionError.class)
+  void initRecognizesTwoCopiesOfWhichEachHasDrifted() {
+    for (int index = 0; index < 2; index++) {
+      server.executeScript("postgres", "CREATE DATABASE pair_" + index);
+      server.executeScript(
+          "pair_" + index,
+          "CREATE TABLE rates AS SELECT generate_series(1, 50) AS id UNION ALL SELECT 100 + "
+              + index);
+    }
+    assertThat(
+            runCommand(
+                directory,
+                "init",
+                "pairs=postgresql://reader@127.0.0.1:%d/pair_*".formatted(server.getPort())))
+        .contains("appear to hold the same rows", "copies: undecided");
+  }
+
+  @Test
   void initWritesNoFileThatTakesDriftedCopiesForPartitions() throws IOException {
     initializeDepots("drifted");
     Path file = directory.resolve("crosswind.yaml");
     assertThat(!Files.exists(file) || Files.readString(file).contains("copies")).isTrue();
+    assertThatThrownBy(() -> ConfigLoader.loadConfig(file))
+        .hasMessageContaining("the sources of table \"carriers\" have rows in common");
+    Files.writeString(file, Files.readString(file).replace("undecided", "true"));
+    assertThat(ConfigLoader.loadConfig(file).tables().getFirst().isCopied()).isTrue();
   }
 
   /** Database a has no table, and d has one more row than b and c. */

@@ -104,7 +104,7 @@ class RenameHistoryTest {
   private static SourceSchema.TableOid createId(
       TableName name, long oid, Integer... columnNumbers) {
     return new SourceSchema.TableOid(
-        name, oid, List.of(oid), List.of(columnNumbers), List.of(), List.of());
+        name, oid, List.of(oid), List.of(columnNumbers), List.of(), List.of(), 0, List.of());
   }
 
   private static SourceSchema createSchema(List<SourceSchema.TableOid> ids, String otherColumn) {

@@ -914,8 +914,26 @@ class SourceSemanticsTest {
 
   @Test
   @ExpectedToFail(
-      value = "each source evaluates its policy with its own clock",
+      value = "each partition has the time of its own snapshot",
       withExceptions = AssertionError.class)
+  void partitionsWithPoliciesSeeOneClock() throws IOException {
+    for (String source : List.of("a", "b")) {
+      server.executeScript(
+          source,
+          """
+          CREATE TABLE beats AS SELECT generate_series(0, 999) AS id;
+          ALTER TABLE beats ENABLE ROW LEVEL SECURITY;
+          CREATE POLICY current_beat ON beats USING (id = extract(microsecond FROM now())::int % 1000)
+          """);
+    }
+    node.configure("beats", "tables: [{name: beats, partitions: [{source: a}, {source: b}]}]\n");
+    for (int seed = 0; seed < PLAN_COUNT; seed++) {
+      assertThat(node.query("SELECT max(id) - min(id) FROM beats", seed))
+          .matches("0|0A000 .*two times.*");
+    }
+  }
+
+  @Test
   void policiesOfTwoSourcesSeeOneClock() {
     for (String source : List.of("a", "c")) {
       server.executeScript(

@@ -57,7 +57,7 @@ class PromotionTest {
           waitForResult(config, "2");
         }
 
-        standby.executeSql("ALTER ROLE reader NOLOGIN");
+        standby.stopServer();
         ClusterConfig reordered = swapSourcePorts(primary.getPort(), standby.getPort());
         try (var _ = startNode(reordered, "n0");
             var _ = startNode(reordered, "n1")) {

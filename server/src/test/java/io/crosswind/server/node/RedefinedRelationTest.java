@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another node takes a query over after its views or tables were redefined. */
 class RedefinedRelationTest {
@@ -70,10 +69,16 @@ class RedefinedRelationTest {
                 "CREATE OR REPLACE VIEW report AS SELECT 2 * n AS n FROM sales.gated");
         case CONFIGURED_VIEW, GRANTED_VIEW ->
             configureReport(cluster, "views", "sql: SELECT 20 AS n");
-        case TABLE, VIEW_THAT_BECOMES_A_TABLE ->
+        case TABLE ->
+            configureReport(
+                cluster, "tables", "source: sales, table: gated, columns: {n: n + 4711}");
+        case VIEW_THAT_BECOMES_A_TABLE ->
             configureReport(cluster, "tables", "source: sales, table: replacement");
       }
-      if (relation != Relation.SAVED_VIEW) {
+      if (relation == Relation.TABLE) {
+        TestPostgres.waitUntil(
+            () -> describeOutcome(cluster, "EXPLAIN TABLE report").contains("4711"));
+      } else if (relation != Relation.SAVED_VIEW) {
         TestPostgres.waitUntil(
             () -> !describeOutcome(cluster, "EXPLAIN TABLE report").contains("gated"));
       }
@@ -100,8 +105,8 @@ class RedefinedRelationTest {
         """;
     String newTables =
         """
-        - {name: computed, source: sales, table: replacement}
-        - {name: divided, source: sales, table: replacement}
+        - {name: computed, source: sales, table: items, columns: {n: n + 19}}
+        - {name: divided, source: sales, table: items, columns: {n: n + 19}}
         - {name: moved, source: sales, table: replacement}
         - {name: scaled, source: sales, table: items, columns: {total: n * 3}}
         - {name: items, source: sales, table: replacement, columns: {added: n + 1}}
@@ -158,7 +163,7 @@ class RedefinedRelationTest {
                     .replaceFirst("127.0.0.1(:\\d+/crm)", "localhost$1"));
       }
       TestPostgres.waitUntil(
-          () -> describeOutcome(cluster, "EXPLAIN TABLE doubled").contains("replacement"));
+          () -> describeOutcome(cluster, "EXPLAIN TABLE doubled").contains("19)"));
       cluster.stopBusyNode(2);
       gate.executeScript("SELECT pg_advisory_unlock(42)");
 
@@ -217,9 +222,35 @@ class RedefinedRelationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the old table is read in a new snapshot",
-      withExceptions = AssertionError.class)
+  void retryMissesNoRowAfterAWholeTableHasMoved() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1);
+        var client = new ApiClient(cluster, 0, "root", "");
+        PostgresConnection gate = cluster.getSource().openConnection("sales")) {
+      createGatedView(gate);
+      gate.executeScript(
+          "CREATE TABLE charges AS SELECT 3 AS n; CREATE TABLE moved AS TABLE charges");
+      String table = "- {name: fees, source: sales, table: %s}\n";
+      cluster.updateConfig(0, text -> addRelations(text, table.formatted("charges"), ""));
+      TestPostgres.waitUntil(() -> describeOutcome(cluster, "TABLE fees").equals("[3]"));
+      ApiClient.Response submission =
+          client.postSql("SELECT (SELECT sum(n) FROM fees) FROM sales.gated WHERE n = 10");
+      TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 1);
+
+      cluster.updateConfig(0, text -> addRelations(text, table.formatted("moved"), ""));
+      TestPostgres.waitUntil(
+          () -> describeOutcome(cluster, "EXPLAIN TABLE fees").contains("moved"));
+      Thread.sleep(2_000);
+      gate.executeScript("DELETE FROM charges");
+      gate.executeScript(
+          "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE usename = 'reader' AND datname = 'sales'");
+      gate.executeScript("SELECT pg_advisory_unlock(42)");
+
+      assertThat(client.getPath(client.waitForQuery(submission) + "/results").body())
+          .containsAnyOf("its rows may have moved", "[[\"3\"]]");
+    }
+  }
+
+  @Test
   void takeoverMissesNoRowAfterAWholeTableHasMoved() throws Exception {
     assertThat(takeOverAfterMove("source: sales, table: charges", "true"))
         .containsAnyOf("40001", "[[\"3\"]]");

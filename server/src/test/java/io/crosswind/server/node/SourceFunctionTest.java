@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SourceFunctionTest {
   private static final String TEXT_TABLES =
@@ -212,9 +211,29 @@ class SourceFunctionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node cannot parse an opaque type, or recognize its printed form",
-      withExceptions = AssertionError.class)
+  void temporaryTableKeepsOnlyOpaqueValuesThatASourceHasPrinted() throws SQLException {
+    assumeTrue(hasPostgis, "PostGIS is not installed");
+    String sql = "SELECT id, Box2D(location) AS box FROM sales.stops ORDER BY id";
+    try (Connection connection = cluster.connect(0, "root");
+        var statement = connection.createStatement()) {
+      statement.execute("CREATE TEMP TABLE boxes AS " + sql);
+      statement.execute("INSERT INTO boxes VALUES (-1, NULL)");
+      statement.execute("INSERT INTO boxes SELECT -2, box FROM boxes");
+      statement.execute("DELETE FROM boxes WHERE id < 0");
+      statement.execute("ALTER TABLE boxes RENAME TO kept_boxes");
+      for (String write :
+          List.of(
+              "UPDATE kept_boxes SET box = 'BOX(1 1,0 0)'",
+              "ALTER TABLE kept_boxes ADD other box2d[] DEFAULT '{x}'",
+              "ALTER TABLE kept_boxes ALTER id TYPE box2d USING id::text::box2d")) {
+        assertThatThrownBy(() -> statement.execute(write), write)
+            .hasMessageContaining("outside a source");
+      }
+      assertThat(queryRows(connection, "TABLE kept_boxes")).isEqualTo(queryRows(connection, sql));
+    }
+  }
+
+  @Test
   void temporaryTableReturnsNoUnparsedOpaqueValue() throws SQLException {
     assumeTrue(hasPostgis, "PostGIS is not installed");
     try (Connection connection = cluster.connect(0, "root");

@@ -225,6 +225,15 @@ class ViewRowTypeTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a type that is named in a string is not pinned",
+      withExceptions = AssertionError.class)
+  void keepsAViewThatIsNamedOnlyInAString() throws Exception {
+    assertThat(queryPostgres18DuringChange("pg_input_is_valid('(a,' || n || ')', 'rate')::text"))
+        .contains("[[\"true\"]]");
+  }
+
+  @Test
   void keepsAViewThatIsUsedOnlyInAReturningClause() throws Exception {
     assertThat(
             queryPostgres18DuringChange(

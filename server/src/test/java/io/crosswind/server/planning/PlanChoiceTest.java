@@ -222,7 +222,7 @@ class PlanChoiceTest {
   void givesEachVolatileBranchItsOwnStages() {
     Plan plan =
         createPlan(
-            "SELECT r FROM (SELECT random(), 1 FROM users UNION ALL SELECT random(), 1 FROM users) u (r, n)");
+            "SELECT r FROM (SELECT random(), 1 FROM users UNION ALL SELECT random(), 1 FROM users) u (r, n) WHERE r >= 0");
     assertThat(plan.result().producerIds()).hasSize(2).doesNotHaveDuplicates();
   }
 

@@ -63,9 +63,15 @@ public final class TestStandby implements AutoCloseable {
     runScript("pg_ctl restart -D %1$s -l %1$s/log -m fast".formatted(dataDirectory));
   }
 
+  public void stopServer() {
+    runScript("pg_ctl stop -D %1$s -m fast".formatted(dataDirectory));
+  }
+
   @Override
   public void close() {
-    runScript("pg_ctl stop -D %1$s -m immediate; rm -r %1$s".formatted(dataDirectory));
+    runScript(
+        "test ! -e %1$s/postmaster.pid || pg_ctl stop -D %1$s -m immediate; rm -r %1$s"
+            .formatted(dataDirectory));
   }
 
   private static String runScript(String script) {

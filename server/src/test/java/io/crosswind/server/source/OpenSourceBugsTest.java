@@ -151,9 +151,6 @@ class OpenSourceBugsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a standby notices a silent link only after its wal_receiver_timeout",
-      withExceptions = AssertionError.class)
   void standbyAtTheUrlIsNotReadBehindASilentLink() throws Exception {
     try (var standby = new TestStandby(server, "");
         var proxy = new TestProxy(server.getPort(), Duration.ZERO)) {
@@ -175,29 +172,36 @@ class OpenSourceBugsTest {
     }
   }
 
+  /** The bound is the lag limit and 60 s. Only {@code direct} has verified its sender's role. */
   @Test
-  @ExpectedToFail(
-      value = "a standby takes its sender for the primary",
-      withExceptions = AssertionError.class)
   void cascadingStandbyIsNotReadBehindADisconnectedSender() throws Exception {
+    String senderSql =
+        "ALTER SYSTEM SET primary_conninfo = 'host=127.0.0.1 user=postgres port=%d %s'";
     try (var sender = new TestStandby(server, "");
-        var standby = new TestStandby(server, "")) {
-      standby.executeSql(
-          "ALTER SYSTEM SET primary_conninfo = 'host=127.0.0.1 user=postgres port=%d'"
-              .formatted(sender.getPort()));
+        var standby = new TestStandby(server, "");
+        var direct = new TestStandby(server, "")) {
+      standby.executeSql(senderSql.formatted(sender.getPort(), ""));
       standby.restartServer();
-      standby.replicateScript("INSERT INTO t VALUES (0)");
+      direct.executeSql(senderSql.formatted(server.getPort(), "target_session_attrs=primary"));
+      direct.restartServer();
+      standby.replicateScript("GRANT pg_read_all_stats TO reader");
       sender.executeSql("ALTER SYSTEM SET primary_conninfo = ''");
       sender.executeSql("SELECT pg_reload_conf()");
       TestPostgres.waitUntil(
           () -> sender.queryLong("SELECT count(*) FROM pg_stat_wal_receiver") == 0);
-      server.executeScript("postgres", "INSERT INTO t VALUES (0)");
-      Thread.sleep(Duration.ofSeconds(11));
+      server.executeScript("postgres", "INSERT INTO t VALUES (-1)");
+      Thread.sleep(Duration.ofSeconds(71));
+      String sql = "SELECT count(*) FROM public.t AS t (id) WHERE id = -1";
       try (var gateway =
               new TestGateway(TestGateway.createConfig(directory, standby.getPort(), 10), 1);
           SnapshotLease lease = gateway.openSnapshot()) {
-        assertThatThrownBy(() -> TestGateway.queryValue(lease, "SELECT count(*) FROM public.t"))
-            .hasMessageContaining("the limit is 10.0 s");
+        assertThatThrownBy(() -> TestGateway.queryValue(lease, sql))
+            .hasMessageContainingAll("the limit is 10.0 s", "list this server under replicas");
+      }
+      try (var gateway =
+              new TestGateway(TestGateway.createConfig(directory, direct.getPort(), 10), 1);
+          SnapshotLease lease = gateway.openSnapshot()) {
+        assertThat(TestGateway.queryValue(lease, sql)).isEqualTo("1");
       }
     }
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.crosswind.planner.error.QueryException;
+import io.crosswind.server.config.TestConfigs;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -61,6 +62,25 @@ class ServerInstanceTest {
       waitUntil(() ->
           oldServer.queryLong("SELECT count(*) FROM pg_stat_activity WHERE usename = 'reader'")
               == 0);
+    }
+  }
+
+  @Test
+  void leavesAReplacedServerWhoseSuccessorIsDown() throws IOException {
+    try (var proxy = new TestProxy(oldServer.getPort(), Duration.ZERO);
+        var gateway =
+            new TestGateway(TestGateway.createConfig(directory, proxy.getPort(), 10), 1)) {
+      assertThat(queryValue(gateway.gateway.openSnapshot("s", true), ORIGIN_SQL)).isEqualTo("old");
+      proxy.setServerPorts(TestConfigs.findFreePort());
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .pollInterval(Duration.ofSeconds(1))
+          .untilAsserted(() -> {
+            try (SnapshotLease lease = gateway.openSnapshot()) {
+              assertThatThrownBy(() -> queryValue(lease, ORIGIN_SQL))
+                  .hasMessageContaining("every login has failed");
+            }
+          });
     }
   }
 

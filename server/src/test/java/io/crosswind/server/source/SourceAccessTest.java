@@ -139,8 +139,62 @@ class SourceAccessTest {
 
   @Test
   @ExpectedToFail(
-      value = "a role's own default_transaction_read_only hides the server's",
+      value = "a promoted host that was never reached equals a standby that is down",
       withExceptions = AssertionError.class)
+  void leavesAFormerPrimaryWhoseSuccessorWasNeverReachable() throws IOException {
+    try (var standby = new TestStandby(server, "")) {
+      standby.executeSql("SELECT pg_promote()");
+      standby.executeSql("INSERT INTO orders VALUES (2)");
+      standby.stopServer();
+      String url =
+          "127.0.0.1:%d,127.0.0.1:%d/postgres".formatted(server.getPort(), standby.getPort());
+      assertThat(checkSources(directory, formatSource(url))).doesNotContain("errors: 0");
+    }
+  }
+
+  @Test
+  void leavesAFormerPrimaryWhoseSuccessorRejectsLogins() throws IOException {
+    try (var standby = new TestStandby(server, "")) {
+      standby.executeSql("SELECT pg_promote()");
+      standby.executeSql("ALTER ROLE reader NOLOGIN");
+      standby.stopServer();
+      String url =
+          "127.0.0.1:%d,127.0.0.1:%d/postgres".formatted(server.getPort(), standby.getPort());
+      try (var node = new TestNode(directory.resolve("node"), formatSource(url))) {
+        waitForResult(node, "SELECT max(id) FROM shop.orders", "1");
+        standby.restartServer();
+        standby.executeSql("INSERT INTO orders VALUES (2)");
+        TestPostgres.waitUntil(
+            () -> node.query("SELECT max(id) FROM shop.orders").contains("rejects the login"));
+        standby.executeSql("ALTER ROLE reader LOGIN");
+        waitForResult(node, "SELECT max(id) FROM shop.orders", "2");
+      }
+    }
+  }
+
+  @Test
+  void neverReturnsToAPrimaryWhoseFenceTheRoleHides() throws IOException {
+    server.executeScript("postgres", "ALTER ROLE reader SET default_transaction_read_only = on");
+    server.executeScript(
+        "postgres", "ALTER DATABASE postgres SET default_transaction_read_only = on");
+    try (var successor = new TestPostgres(directory.resolve("successor"));
+        var secondHost = new TestProxy(successor.getPort(), Duration.ZERO)) {
+      String url =
+          "127.0.0.1:%d,127.0.0.1:%d/postgres".formatted(server.getPort(), secondHost.getPort());
+      try (var node = new TestNode(directory.resolve("node"), formatSource(url))) {
+        TestPostgres.waitUntil(
+            () -> node.query("SELECT max(id) FROM shop.orders").contains("are all primaries"));
+        secondHost.setServerPorts(TestConfigs.findFreePort());
+        TestPostgres.waitUntil(() -> {
+          String result = node.query("SELECT max(id) FROM shop.orders");
+          assertThat(result).isNotEqualTo("1");
+          return result.contains("have been primaries at once");
+        });
+      }
+    }
+  }
+
+  @Test
   void readWriteRefusesAFencedServerForAReadOnlyRole() throws IOException {
     server.executeScript("postgres", "ALTER ROLE reader SET default_transaction_read_only = on");
     server.executeScript("postgres", "ALTER SYSTEM SET default_transaction_read_only = on");

@@ -1,5 +1,6 @@
 package io.crosswind.server.cluster.view;
 
+import com.google.common.collect.Streams;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.query.TypeBinding;
 import io.crosswind.server.query.ViewDefinition;
@@ -72,8 +73,10 @@ public record SavedView(
         + Stream.concat(
                 inputs.stream()
                     .flatMap(input ->
-                        Stream.concat(
-                            input.columns().stream(), input.readTypes().values().stream())),
+                        Streams.concat(
+                            input.columns().stream(),
+                            input.readTypes().values().stream(),
+                            input.formerOwnerIds().stream())),
                 attributeNames.values().stream().flatMap(List::stream))
             .mapToLong(String::length)
             .sum()

@@ -88,7 +88,8 @@ final class MultirangeNames {
     for (ViewEditor.InputColumn column : editor.readColumns(input.name())) {
       readTypes.replace(column.name(), opaqueTypes.getOrDefault(column.name(), ""), column.type());
     }
-    return new ViewDefinition.Input(input.name(), input.columns(), readTypes);
+    return new ViewDefinition.Input(
+        input.name(), input.columns(), readTypes, input.formerOwnerIds());
   }
 
   /** Like {@link ViewEditor#readColumns}, but a multirange has its source's name and no subtype. */

@@ -11,6 +11,7 @@ import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.LogicalTable;
+import io.crosswind.planner.schema.NameReuse;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
@@ -74,6 +75,9 @@ public final class SchemaInstaller {
   /** For each configured view, the views whose rows or row types it uses. */
   private final Map<TableName, List<TableName>> inputViewNames = new HashMap<>();
 
+  /** Those against which {@link #installedViews} were checked. */
+  private Map<TableName, List<NameReuse>> nameReuses = Map.of();
+
   public SchemaInstaller(
       LocalServer server,
       QueryAnalyzer analyzer,
@@ -95,7 +99,8 @@ public final class SchemaInstaller {
     Map<TableName, String> tableDefinitions = new LinkedHashMap<>();
     catalog.tables().forEach((name, table) -> tableDefinitions.put(name, definitions.get(table)));
     Set<String> obsoleteTypes = types.listObsoleteNames(catalog);
-    boolean hasSameTables = installedTables.equals(tableDefinitions);
+    boolean hasSameTables =
+        installedTables.equals(tableDefinitions) && nameReuses.equals(catalog.nameReuses());
     boolean hasSameTypes = types.isCurrent(catalog);
     // A view's constants may name an enum's labels.
     dropViewsExcept(hasSameTypes ? views : List.of());
@@ -170,6 +175,7 @@ public final class SchemaInstaller {
         dropView(name);
       }
     }
+    nameReuses = catalog.nameReuses();
     return schema;
   }
 

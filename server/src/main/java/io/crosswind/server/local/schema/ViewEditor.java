@@ -231,7 +231,7 @@ public record ViewEditor(PostgresConnection connection, SessionSettings defaultS
     return new ViewDefinition(
         name,
         deparsedSql,
-        readInputs(name),
+        readInputs(name).stream().map(input -> input.recordNameReuses(catalog)).toList(),
         null,
         dependencies.enumLabels(),
         origin,

@@ -25,6 +25,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicReference;
@@ -194,8 +195,9 @@ record MySqlTableInspector(MySqlConnection connection, SourceTable table)
    * Computes PostgreSQL's hash of the table's own columns, so that copies compare across products.
    */
   @Override
-  public Optional<String> hashRows(List<String> expressions, List<String> sampleKey) {
+  public Optional<RowHashes> hashRows(List<String> expressions, List<String> sampleKey) {
     var sum = new AtomicReference<BigInteger>();
+    var extremes = new LongSummaryStatistics();
     try {
       scanTable(
           MySqlDialect.printFirstRowsScan(
@@ -210,6 +212,7 @@ record MySqlTableInspector(MySqlConnection connection, SourceTable table)
             }
             BigInteger hash = hashRow(row.toString());
             sum.set(sum.get() == null ? hash : hash.add(sum.get()));
+            extremes.accept(hash.longValueExact());
           });
     } catch (QueryException failure) {
       // Such as a mapped expression, or a value that cannot be mapped.
@@ -218,7 +221,12 @@ record MySqlTableInspector(MySqlConnection connection, SourceTable table)
           : new QueryException(
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, failure.getError().message());
     }
-    return Optional.ofNullable(sum.get()).map(BigInteger::toString);
+    return Optional.ofNullable(sum.get())
+        .map(total ->
+            new RowHashes(
+                total.toString(),
+                Long.toString(extremes.getMin()),
+                Long.toString(extremes.getMax())));
   }
 
   private interface RowReader {

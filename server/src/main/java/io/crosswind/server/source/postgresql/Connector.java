@@ -200,6 +200,9 @@ record Connector(
       } catch (QueryException failure) {
         Abilities remaining = abilities.omitRefused(failure.getError());
         if (remaining.equals(abilities)) {
+          if (loginVerifier != null) {
+            loginVerifier.recordFailure(failure.getError());
+          }
           throw failure.getError().sqlState().equals(SqlState.UNDEFINED_OBJECT)
               ? new QueryException(
                   SqlState.FEATURE_NOT_SUPPORTED,

@@ -52,8 +52,9 @@ final class HostSelector {
   private static final String STATE_SQL =
       """
       SELECT pg_is_in_recovery(), concat(pg_postmaster_start_time(), ' ', current_setting('port')),
-        setting = 'on' AND source NOT IN ('user', 'database user', 'global')
-      FROM pg_settings WHERE name = 'default_transaction_read_only'\
+        setting = 'on' AND NOT is_own, is_own
+      FROM pg_settings, LATERAL (SELECT source IN ('user', 'database user', 'global') AS is_own) AS origin
+      WHERE name = 'default_transaction_read_only'\
       """;
 
   /** How often a session asks the other hosts whether one has been promoted. */
@@ -68,7 +69,12 @@ final class HostSelector {
   private static final String REPLACED_SUFFIX =
       " that a promotion has replaced (if it is current again, as after a restore, change the order of the hosts in the url)";
 
-  /** Records that a writable primary has replaced a fenced one, as if by a promotion. */
+  private static final String HIDDEN_FENCE_STATE =
+      "it may be a read-only primary, which the role's own default_transaction_read_only would hide (reset that setting)";
+
+  /**
+   * Records, as if by a promotion, that a primary has been or may have been fenced and replaced.
+   */
   private static final PromotionHistory.Observation FENCE_OBSERVATION =
       new PromotionHistory.Observation(2, "");
 
@@ -82,6 +88,7 @@ final class HostSelector {
    *     lag is proven
    * @param instance equal for all addresses of one server
    * @param isFenced whether the server's or database's transactions are read-only by default
+   * @param hidesFence whether the role has its own value of that setting
    * @param error null if the login succeeded
    */
   private record Answer(
@@ -91,14 +98,20 @@ final class HostSelector {
       long timeline,
       String instance,
       boolean isFenced,
+      boolean hidesFence,
       @Nullable QueryError error) {
 
     static Answer ofUnknownState(Connector connector, @Nullable QueryError error) {
-      return new Answer(connector, false, "", 0, "", false, error);
+      return new Answer(connector, false, "", 0, "", false, false, error);
     }
 
     boolean isPrimary() {
       return error == null && !isStandby;
+    }
+
+    /** Returns whether the server runs, but not for this role or database. */
+    boolean rejectsLogin() {
+      return error != null && error.sqlState().matches("28...|3D000|42501");
     }
 
     SourceUrl.Host getHost() {
@@ -125,7 +138,9 @@ final class HostSelector {
               ? error.message()
               : isStandby
                   ? "it is a standby"
-                  : isFenced ? "it is a read-only primary" : "it is a primary");
+                  : isFenced
+                      ? "it is a read-only primary"
+                      : hidesFence ? HIDDEN_FENCE_STATE : "it is a primary");
     }
   }
 
@@ -170,6 +185,8 @@ final class HostSelector {
                   SourceErrors.createTransientError(
                       SqlState.CONNECTION_FAILURE,
                       "a promotion has replaced the server " + chosen.getHost()));
+            } else {
+              findRejection(answers.values()).ifPresent(sessionToken::cancel);
             }
           };
       history.addListener(check);
@@ -239,7 +256,42 @@ final class HostSelector {
             .filter(answer -> answer.isStandby() || primaries.contains(answer))
             .min(Comparator.comparing(answer -> prefersStandby != answer.isStandby()))
             .orElseThrow(() -> createFailure(answers, target, url));
+    if (!(chosen.isStandby() && server.isReplica())) {
+      Optional<QueryError> error = findRejection(answers).or(() -> findHiddenConflict(chosen, url));
+      if (error.isPresent()) {
+        throw new QueryException(error.get());
+      }
+    }
     return new Selection(chosen, server, connectorFactory);
+  }
+
+  /** A running host that cannot be asked may have been promoted. */
+  private static Optional<QueryError> findRejection(Collection<Answer> answers) {
+    return answers.stream()
+        .filter(Answer::rejectsLogin)
+        .findFirst()
+        .map(answer ->
+            SourceErrors.createTransientError(
+                SqlState.CONNECTION_FAILURE,
+                "a host that may have been promoted rejects the login; allow it there, stop that host or remove it from the url: "
+                    + answer.describeState()));
+  }
+
+  /** The one that remains of two primaries may be fenced, while its successor is down. */
+  private Optional<QueryError> findHiddenConflict(Answer chosen, SourceUrl url) {
+    return chosen.isPrimary()
+            && chosen.hidesFence()
+            && history.isReplaced(formatConflictKey(url), 1)
+        ? Optional.of(
+            SourceErrors.createTransientError(
+                SqlState.CONNECTION_FAILURE,
+                "two hosts have been primaries at once; remove the former one from the url: "
+                    + chosen.describeState()))
+        : Optional.empty();
+  }
+
+  private static String formatConflictKey(SourceUrl url) {
+    return url.formatHosts() + " conflict";
   }
 
   private boolean isReplaced(Answer answer, SourceUrl url) {
@@ -263,9 +315,15 @@ final class HostSelector {
               fenced -> history.recordObservation(fenced.formatFenceKey(url), FENCE_OBSERVATION));
     }
     Set<String> instances = new HashSet<>();
-    return primaries.stream()
-        .filter(answer -> !(hasWritable && answer.isFenced()) && instances.add(answer.instance()))
-        .toList();
+    List<Answer> current =
+        primaries.stream()
+            .filter(
+                answer -> !(hasWritable && answer.isFenced()) && instances.add(answer.instance()))
+            .toList();
+    if (current.size() > 1 && current.stream().anyMatch(Answer::hidesFence)) {
+      history.recordObservation(formatConflictKey(url), FENCE_OBSERVATION);
+    }
+    return current;
   }
 
   private static QueryException createConflictFailure(List<Answer> primaries) {
@@ -288,7 +346,7 @@ final class HostSelector {
   private static boolean isSuitable(Answer answer, String target) {
     return answer.error() == null
         && (answer.isStandby() ? !requiresPrimary(target) : !target.equals("standby"))
-        && !(answer.isFenced() && target.equals("read-write"));
+        && !((answer.isFenced() || answer.hidesFence()) && target.equals("read-write"));
   }
 
   private Answer askHost(Connector connector, SourceUrl url) {
@@ -339,6 +397,7 @@ final class HostSelector {
                 : 0,
             state.getString(1),
             state.getBoolean(2),
+            state.getBoolean(3),
             null);
     if (!isStandby) {
       history.recordObservation(answer.formatKey(url), answer.toObservation());

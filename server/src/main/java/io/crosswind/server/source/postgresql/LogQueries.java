@@ -29,8 +29,10 @@ final class LogQueries {
    * The receiver's details are null without {@code pg_read_all_stats}. A receiver stays behind the
    * replay if it cannot stream, and after a restart until the primary writes. A log that ends at a
    * page boundary ends in an incomplete record, which cannot be replayed yet, unless the replay
-   * waits for a conflict. Without {@code wal_receiver_timeout}, a receiver would never notice a
-   * silent link.
+   * waits for a conflict. With a long {@code wal_receiver_timeout}, a receiver would notice a
+   * silent link too late. A sender that is a stalled standby looks like an idle primary, so unless
+   * libpq has verified its role, its log counts as current for only a minute after the last commit
+   * or checkpoint.
    */
   private static final String RECOVERY_PROGRESS_SQL =
       """
@@ -43,10 +45,13 @@ final class LogQueries {
         FROM pg_stat_wal_receiver, LATERAL (SELECT pg_last_wal_replay_lsn() - '0/0' AS replayed,
           greatest(pg_last_wal_receive_lsn(), latest_end_lsn) - '0/0' AS received) AS offsets
         WHERE coalesce(status, 'streaming') = 'streaming'
-          AND replayed <= received AND current_setting('wal_receiver_timeout') <> '0'),
+          AND replayed <= received AND current_setting('wal_receiver_timeout')::interval BETWEEN '1 ms' AND '60 s'),
         coalesce(date_part('epoch', clock_timestamp() - pg_last_xact_replay_timestamp()), 'Infinity'),
         coalesce(date_part('epoch', pg_last_xact_replay_timestamp()), 0),
-        greatest(0, (SELECT date_part('epoch', last_msg_receipt_time - last_msg_send_time) FROM pg_stat_wal_receiver))\
+        greatest(0, (SELECT date_part('epoch', last_msg_receipt_time - last_msg_send_time) FROM pg_stat_wal_receiver),
+          CASE WHEN NOT EXISTS (SELECT FROM pg_stat_wal_receiver WHERE conninfo ~ '(^| )target_session_attrs=(primary|read-write)( |$)')
+            THEN date_part('epoch', clock_timestamp()
+              - greatest(pg_last_xact_replay_timestamp(), (pg_control_checkpoint()).checkpoint_time)) - 60 END)\
       """;
 
   private LogQueries() {}

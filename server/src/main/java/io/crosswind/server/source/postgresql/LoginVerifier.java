@@ -3,6 +3,8 @@ package io.crosswind.server.source.postgresql;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
+import io.crosswind.planner.error.QueryError;
+import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.Command;
@@ -19,6 +21,9 @@ final class LoginVerifier {
   private static final Duration MIN_LOGIN_INTERVAL = Duration.ofSeconds(20);
   private static final Duration LOGIN_INTERVAL_PER_DATABASE = Duration.ofMillis(250);
 
+  private static final Duration MAX_FAILURE_DURATION = Duration.ofSeconds(60);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
+
   /** The start of the backend is null if the session acts as another role. */
   private static final String BACKEND_START_SQL =
       """
@@ -30,6 +35,12 @@ final class LoginVerifier {
   private final CancellationToken sessionToken;
   private volatile @Nullable LoginState firstState;
   private volatile long lastLoginNanos = System.nanoTime();
+
+  /** When the first of the logins failed that no successful one has followed. */
+  private @Nullable Long firstFailureNanos;
+
+  private volatile @Nullable QueryError lastingFailure;
+  private volatile long lastRequestNanos = System.nanoTime();
 
   /** {@code history} outlives the session. */
   LoginVerifier(InstanceHistory history, CancellationToken sessionToken) {
@@ -66,6 +77,39 @@ final class LoginVerifier {
     }
     sessionToken.throwIfCancelled();
     lastLoginNanos = System.nanoTime();
+    firstFailureNanos = null;
+    lastingFailure = null;
+  }
+
+  /** A connection limit does not count, because this session's own connections can exhaust it. */
+  synchronized void recordFailure(QueryError error) {
+    if (error.sqlState().equals(SqlState.TOO_MANY_CONNECTIONS)) {
+      return;
+    }
+    if (firstFailureNanos == null) {
+      firstFailureNanos = System.nanoTime();
+    } else if (System.nanoTime() - firstFailureNanos > MAX_FAILURE_DURATION.toNanos()) {
+      lastingFailure = error;
+    }
+  }
+
+  /**
+   * Requests another login and throws while logins keep failing, since a failure does not show
+   * which server has answered.
+   */
+  void throwIfUnverified(Runnable loginRequester) {
+    QueryError failure = lastingFailure;
+    if (failure != null) {
+      if (System.nanoTime() - lastRequestNanos > RETRY_INTERVAL.toNanos()) {
+        lastRequestNanos = System.nanoTime();
+        loginRequester.run();
+      }
+      throw new QueryException(
+          SourceErrors.createTransientError(
+              SqlState.CONNECTION_FAILURE,
+              "every login has failed for over %d s, so the open connections may be those of a replaced server: %s"
+                  .formatted(MAX_FAILURE_DURATION.toSeconds(), failure.message())));
+    }
   }
 
   long getLoginAgeNanos() {

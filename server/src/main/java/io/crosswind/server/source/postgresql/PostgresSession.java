@@ -176,6 +176,7 @@ final class PostgresSession implements ServerSession {
 
   @Override
   public Snapshot acquireSnapshot(long notBeforeNanos, boolean isSingleStatement) {
+    loginVerifier.throwIfUnverified(workers::requestLogin);
     if (!isSingleStatement && !canShareSnapshots()) {
       throw new QueryException(
           SourceErrors.createTransientError(
@@ -193,6 +194,7 @@ final class PostgresSession implements ServerSession {
   @Override
   public Snapshot reserveSnapshot(
       long notBeforeNanos, SourceStatement firstStatement, CancellationToken cancellation) {
+    loginVerifier.throwIfUnverified(workers::requestLogin);
     return new PostgresSnapshot(
         this, exporters, heldTransactions.acquireTransaction(notBeforeNanos, cancellation));
   }

@@ -203,19 +203,20 @@ record PostgresTableInspector(
   }
 
   @Override
-  public Optional<String> hashRows(List<String> expressions, List<String> sampleKey) {
+  public Optional<RowHashes> hashRows(List<String> expressions, List<String> sampleKey) {
     String limit =
         sampleKey.isEmpty()
             ? ""
             : "ORDER BY %s LIMIT %d".formatted(String.join(", ", sampleKey), SAMPLE_ROW_COUNT);
     return scanTable(
-        """
-        SELECT sum(('x' || left(md5("#row"), 15))::bit(60)::bigint)
-        FROM (SELECT ROW(%s)::text AS "#row" FROM %s %s) AS sample HAVING count(*) > 0\
-        """
-            .formatted(String.join(", ", expressions), SqlText.quoteTableName(table), limit),
-        "UTC",
-        traits.isView() ? VIEW_HASH_TIMEOUT : SCAN_TIMEOUT);
+            """
+            SELECT concat_ws(' ', sum("#hash"), min("#hash"), max("#hash"))
+            FROM (SELECT ('x' || left(md5(ROW(%s)::text), 15))::bit(60)::bigint AS "#hash" FROM %s %s OFFSET 0) AS sample HAVING count(*) > 0\
+            """
+                .formatted(String.join(", ", expressions), SqlText.quoteTableName(table), limit),
+            "UTC",
+            traits.isView() ? VIEW_HASH_TIMEOUT : SCAN_TIMEOUT)
+        .map(RowHashes::parseText);
   }
 
   /**

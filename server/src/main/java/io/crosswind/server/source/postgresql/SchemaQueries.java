@@ -460,7 +460,7 @@ final class SchemaQueries {
       """
       SELECT json_build_object('name', json_build_object('schema', nspname, 'name', relname), 'oid', c.oid::bigint,
         'columnNumbers', ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
-        'originOids', %s) %s ORDER BY c.oid\
+        'lastColumnNumber', c.relnatts, 'originOids', %s) %s ORDER BY c.oid\
       """
           .formatted(TableOrigins.SQL, READABLE_TABLES);
 

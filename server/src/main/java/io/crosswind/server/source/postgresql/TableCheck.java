@@ -28,10 +28,14 @@ import org.jspecify.annotations.Nullable;
  * tables a function reads, or which partitions a statement prunes, but the transaction's locks do.
  */
 final class TableCheck {
-  /** The hash of the names, files, children and definitions of the relations {@code ids}. */
+  /**
+   * The hash of the names, files, children and definitions of the relations {@code ids}. It has the
+   * address of each one's latest catalog row, whatever the snapshot, because a CHECK that was added
+   * after the snapshot can be dropped as soon as the statement's locks are released.
+   */
   private static final String RELATIONS_HASH_SQL =
       """
-      (SELECT hashtextextended(concat(string_agg(concat(%s,
+      (SELECT hashtextextended(concat(string_agg(concat(%s, currtid2('pg_catalog.pg_class', c.ctid),
         (SELECT sum(hashtextextended(xmin::text, inhrelid::bigint)) FROM pg_inherits
           WHERE inhparent = c.oid)),
         ',' ORDER BY c.oid)), 0)
@@ -75,7 +79,9 @@ final class TableCheck {
     this.accessByTable = accessByTable;
     omitsPartitions = isResultSmall && tables.stream().anyMatch(TableState::isPlainParent);
     checksLocks =
-        omitsPartitions
+        tables.stream()
+                .anyMatch(
+                    table -> table.traits().isPartitioned() || table.traits().isInheritanceParent())
             || tables.stream()
                 .anyMatch(table -> accessByTable.get(table.name()) != TableAccess.DIRECT);
   }

@@ -19,6 +19,8 @@ import io.crosswind.server.sql.parser.Statement;
 import io.crosswind.server.sql.parser.WriteParser;
 import io.crosswind.server.sql.temporary.ConstantRows;
 import io.crosswind.server.sql.temporary.ImportedTypeOids;
+import io.crosswind.server.sql.temporary.OpaqueValueCheck;
+import io.crosswind.server.sql.temporary.OpaqueValueCheck.TrustedRows;
 import io.crosswind.server.sql.temporary.ParsedColumns;
 import io.crosswind.server.sql.temporary.TableEditor;
 import io.crosswind.server.sql.temporary.TableEditor.Effect;
@@ -40,6 +42,7 @@ import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Executes one session's writes of temporary tables. */
@@ -285,7 +288,11 @@ final class TableWriter {
               query.relation().columns().stream().map(Scalar::type).toList(),
               collector.toRows(types.size()));
       checkParsedColumns(table, query, insert.rows());
-      return storeInsert(writer.insertQueryRows(table, insert), memory);
+      return storeInsert(
+          writer.insertQueryRows(table, insert),
+          memory,
+          new TrustedRows(
+              query.relation().columns().stream().map(Scalar::type).toList(), insert.rows()));
     } catch (QueryException failure) {
       throw new QueryException(failure.getError().withoutPosition(), failure);
     }
@@ -555,13 +562,22 @@ final class TableWriter {
   }
 
   /** Closes {@code inputMemory} before the table is charged, so that no row counts twice. */
-  private String storeInsert(TableEditor.Outcome outcome, MemoryAccount inputMemory) {
+  private String storeInsert(
+      TableEditor.Outcome outcome, MemoryAccount inputMemory, TrustedRows... queryRows) {
     inputMemory.close();
-    storeTable(transaction.getTables(), outcome.table());
+    storeTable(transaction.getTables(), outcome.table(), queryRows);
     return outcome.commandTags().getFirst();
   }
 
-  private void storeTable(TemporaryTables previous, TemporaryTable table) {
+  private void storeTable(
+      TemporaryTables previous, TemporaryTable table, TrustedRows... queryRows) {
+    new OpaqueValueCheck(editor.get().evaluator().getCatalog())
+        .checkValues(
+            table,
+            Stream.concat(
+                    Stream.of(queryRows),
+                    transaction.getTables().tablesByName().values().stream().map(TrustedRows::of))
+                .toList());
     TemporaryTables tables = previous.withTable(table.name(), table);
     TableRowCollector.checkSize(tables.countBytes());
     transaction.changeTables(tables);

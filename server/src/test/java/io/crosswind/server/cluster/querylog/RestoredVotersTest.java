@@ -61,6 +61,26 @@ class RestoredVotersTest extends LogRecoveryFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "only the erased disks had the entry",
+      withExceptions = AssertionError.class)
+  void keepsAQueryIfMostVotersLoseTheirDisks() throws IOException {
+    startCluster(3);
+    saveOnAllVoters("first");
+    stopNodes("n0");
+    saveQuery("n2", "acknowledged", "SELECT 1");
+    stopNodes("n1", "n2");
+    cluster.eraseDisk("n1");
+    cluster.eraseDisk("n2");
+
+    replaceDirectory(
+        directory.resolve("n0", "query-log"),
+        Files.createDirectories(directory.resolve("n1")).resolve("query-log"));
+    startNodes("n0", "n1");
+    assertSaved("acknowledged", "n0", "n1");
+  }
+
+  @Test
   void keepsTheLogOfTheMajorityIfTwoBackupsWereUpgradedWithTheirOldConfiguration()
       throws IOException {
     ClusterConfig config = addVotersAndRestoreTwoBackups(/* isUpgraded= */ true);

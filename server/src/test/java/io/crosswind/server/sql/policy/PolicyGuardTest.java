@@ -351,9 +351,6 @@ class PolicyGuardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a saved view binds columns by name",
-      withExceptions = AssertionError.class)
   void savedViewNeverReadsAnotherColumnOfTheSameName() throws SQLException {
     cluster.getSource().executeScript("sales", "CREATE TABLE prices AS SELECT 100 AS amount");
     waitUntil(() -> runQuery("root", "TABLE sales.prices").equals("100"));

@@ -242,7 +242,7 @@ class SessionEquivalenceTest {
       describeOutcome(node, "CREATE VIEW by_name AS SELECT a FROM crm.moved");
       describeOutcome(node, "CREATE VIEW by_position AS SELECT x FROM crm.moved m (x, y)");
 
-      executeAtSource("ALTER TABLE moved DROP a, ADD a int DEFAULT 3");
+      executeAtSource("DROP TABLE moved; CREATE TABLE moved AS SELECT 2 AS b, 3 AS a");
 
       assertThat(describeOutcome(node, "TABLE by_name")).isEqualTo("[3]");
       assertThat(describeOutcome(node, "TABLE by_position")).contains("is unavailable");

@@ -105,3 +105,9 @@ WITH report AS (SELECT 'sales' AS label, count(*) FROM union_sales UNION ALL SEL
 WITH report AS MATERIALIZED (SELECT 'sales' AS label, count(*) FROM union_sales UNION ALL SELECT 'items', count(*) FROM items UNION ALL SELECT 'end', 0) SELECT * FROM report LIMIT 2;
 WITH report AS (SELECT count(*) FROM union_sales WHERE random() < 2 UNION ALL SELECT 0), copy AS (TABLE report) TABLE copy;
 WITH report AS (SELECT count(*) FROM union_sales UNION ALL SELECT count(*) FROM items UNION ALL SELECT 0) TABLE report UNION ALL TABLE report;
+
+-- A select list keeps the order.
+-- ordered
+-- many plans
+WITH u AS (SELECT count(*) AS id, 'sales' AS label FROM union_sales UNION ALL SELECT count(*), 'items' FROM items UNION ALL SELECT 0, 'end') SELECT id FROM u;
+SELECT upper(label), id + 1 FROM (SELECT count(*) AS id, 'sales' AS label FROM union_sales UNION ALL SELECT count(*), 'items' FROM items UNION ALL SELECT 0, 'end') u LIMIT 2;
