@@ -449,10 +449,6 @@ final class PostgresSession implements ServerSession {
     return roundTripSeconds > BackendManager.FAR_ROUND_TRIP_SECONDS;
   }
 
-  boolean hasSpareWorker() {
-    return workers.hasSpareWorker();
-  }
-
   WorkerLease leaseWorker(boolean canShare, CancellationToken cancellation) {
     Worker worker = workers.acquireWorker(canShare, cancellation);
     return createLease(worker, /* keepsConnection= */ false, () -> workers.releaseWorker(worker));
