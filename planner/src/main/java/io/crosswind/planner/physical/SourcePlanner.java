@@ -133,7 +133,7 @@ final class SourcePlanner {
     for (int round = 0; round < MAX_REDUCTION_COUNT && !reductions.isEmpty(); round++) {
       Dataset current = best;
       Estimate currentEstimate = builder.estimator.estimateRows(relation, applied);
-      Map<List<KeyFilter>, Estimate> estimates = new IdentityHashMap<>();
+      var estimates = new IdentityHashMap<List<KeyFilter>, Estimate>();
       Function<List<KeyFilter>, Estimate> estimateCache =
           reduction ->
               estimates.computeIfAbsent(

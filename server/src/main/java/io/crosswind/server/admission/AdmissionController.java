@@ -107,6 +107,7 @@ public final class AdmissionController {
     }
 
     /** Returns the end of another query's planning, after which a new preadmission knows more. */
+    @SuppressWarnings("UndefinedEquals") // A CompletableFuture is compared by identity.
     public Optional<CompletableFuture<Boolean>> findPendingPlan() {
       return sample.filter(plan -> !plan.equals(ownPlan)).map(CompletableFuture::copy);
     }

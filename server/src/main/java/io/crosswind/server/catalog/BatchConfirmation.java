@@ -97,6 +97,7 @@ final class BatchConfirmation {
   }
 
   /** Returns whether {@code otherCall}, which is sent after {@code nanos}, is the first call. */
+  @SuppressWarnings("UndefinedEquals") // A CompletableFuture is compared by identity.
   boolean tryAddRequest(CompletableFuture<Outcome> otherCall, long nanos) {
     if (!firstCall.equals(otherCall)) {
       return false;

@@ -81,11 +81,6 @@ final class WorkerPool {
     sessionToken.onCancel(this::closeConnections);
   }
 
-  /** Returns whether a worker could be taken and still leave the spares idle. */
-  synchronized boolean hasSpareWorker() {
-    return idleWorkers.size() > SPARE_COUNT;
-  }
-
   /** A leased worker beyond the new {@code maxSize} is closed when it is released. */
   synchronized void resizePool(Sizes newSizes) {
     sizes = newSizes;
