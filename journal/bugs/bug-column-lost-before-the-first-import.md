@@ -13,4 +13,4 @@ Of two names, the table gets the more common one. A source that has merely not r
 
 **Cost.** If every other source has dropped a column at the number of a private one, or has a private one of the same type there, `SELECT *` fails with `42703` until `optional_columns` lists it.
 
-**Test.** The three tests `IncompleteCatalogTest.star*`.
+**Test.** `IncompleteCatalogTest.star*`, of which the one with a rebuild is expected to fail.

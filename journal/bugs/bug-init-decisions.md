@@ -13,7 +13,7 @@ It singles out those with equal rows in some sources. Only PostgreSQL sources ge
 **Drifted copies.** Sums of row hashes cannot tell them from partitions, so the lowest and highest hash are compared too: tables that share most rows almost surely share one of them. Such an entry gets `copies: undecided`, which no node loads.
 Choosing copies would be as wrong for partitions that started from the same rows. A copy whose files are empty is not read while another has rows, so a new member serves only once its load has begun; nothing shows that a load is complete.
 
-**Open.** A table of the same name that an entry does not list is missing from its totals, with a warning, like a table that was never attached in PostgreSQL. `IncompleteCatalogTest.totalDoesNotSilentlyOmitAnUnlistedPartition` is expected to fail.
+**Open.** A table of the same name that an entry does not list is missing from its totals, with a warning, like a table that was never attached in PostgreSQL. `IncompleteCatalogTest.totalDoesNotSilentlyOmitAnUnlistedPartition` and `partlyLoadedTableDoesNotServeAsACopy` are expected to fail.
 
 **Cost.** An unrelated empty database that matches a pattern now fails the group's queries until it is removed from the file; `postgres` is exempt.
 

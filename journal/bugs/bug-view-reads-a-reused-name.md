@@ -16,4 +16,4 @@ A swap of two tables with equal definitions is noticed by the next schema poll, 
 
 **Cost.** A migration that replaces a column by a new one of the same name requires `CREATE OR REPLACE VIEW`. So does the restore of a source whose renamed table still exists.
 
-**Test.** `ReusedNameTest`, and `PolicyGuardTest.savedViewNeverReadsAnotherColumnOfTheSameName`.
+**Test.** `ReusedNameTest`, and `PolicyGuardTest.savedViewNeverReadsAnotherColumnOfTheSameName`. Its namesake in `MySqlSourceTest` is expected to fail.

@@ -158,6 +158,29 @@ class IncompleteCatalogTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "nothing shows that a copy's load is incomplete",
+      withExceptions = AssertionError.class)
+  void partlyLoadedTableDoesNotServeAsACopy() throws Exception {
+    server.executeScript("eu", "CREATE TABLE carriers AS SELECT 1 AS id");
+    server.executeScript("us", "CREATE TABLE carriers AS SELECT generate_series(1, 2) AS id");
+    startNode("tables: [{name: carriers, copies: [{source: eu}, {source: us}]}]\n");
+    awaitAnswer("SELECT count(*) FROM us.carriers", "2");
+    assertThat(node.query("SELECT count(*) FROM carriers, eu.parcels")).isNotEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a rebuilt table has no record of a dropped column",
+      withExceptions = AssertionError.class)
+  void starKeepsAColumnThatARebuildRemovedBeforeTheFirstImport() throws Exception {
+    server.executeScript("us", "DROP TABLE parcels; CREATE TABLE parcels AS SELECT 'us' AS region");
+    startNode(PARTITIONED_TABLE);
+    awaitAnswer("SELECT count(*) FROM parcels", "2");
+    assertThat(node.query("SELECT * FROM parcels WHERE region = 'eu'")).isNotEqualTo("eu");
+  }
+
+  @Test
   void starKeepsAColumnThatWasDroppedBeforeTheFirstImport() throws Exception {
     server.executeScript("us", "ALTER TABLE parcels DROP weight");
     startNode(PARTITIONED_TABLE);

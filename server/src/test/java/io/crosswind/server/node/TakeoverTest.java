@@ -270,25 +270,28 @@ class TakeoverTest {
     }
   }
 
-  /** The nodes that take over from node 2 have {@code slow_rows} at a source that is down. */
+  /** The nodes that take over from node 2 must first restore the entry {@code slow_rows}. */
   private static void blockTakeoverPlanning(TestCluster cluster) throws IOException {
     breakResultDirectory(cluster, 2);
     cluster.waitForGateways();
     for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
-      configureSlowTable(cluster, nodeIndex, nodeIndex == 2 ? "sales" : "down");
+      configureSlowTable(
+          cluster,
+          nodeIndex,
+          nodeIndex == 2 ? "slow_rows, source: sales" : "down_rows, source: down");
     }
-    TestPostgres.waitUntil(() -> cluster.runQuery(0, "TABLE slow_rows").startsWith("08"));
+    TestPostgres.waitUntil(() -> cluster.runQuery(0, "TABLE down_rows").startsWith("08"));
   }
 
-  private static void configureSlowTable(TestCluster cluster, int nodeIndex, String source)
+  private static void configureSlowTable(TestCluster cluster, int nodeIndex, String entry)
       throws IOException {
     String lines =
         """
           - {name: down, region: r0, url: 'postgresql://reader@127.0.0.1:%d/missing'}
         tables:
-          - {name: slow_rows, source: %s}
+          - {name: %s}
         """
-            .formatted(cluster.getSource().getPort(), source);
+            .formatted(cluster.getSource().getPort(), entry);
     cluster.updateConfig(nodeIndex, text -> text.replace("tables:\n", lines));
   }
 

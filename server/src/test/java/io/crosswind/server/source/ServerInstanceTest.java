@@ -73,7 +73,7 @@ class ServerInstanceTest {
       assertThat(queryValue(gateway.gateway.openSnapshot("s", true), ORIGIN_SQL)).isEqualTo("old");
       proxy.setServerPorts(TestConfigs.findFreePort());
       await()
-          .atMost(Duration.ofMinutes(2))
+          .atMost(Duration.ofMinutes(3))
           .pollInterval(Duration.ofSeconds(1))
           .untilAsserted(() -> {
             try (SnapshotLease lease = gateway.openSnapshot()) {

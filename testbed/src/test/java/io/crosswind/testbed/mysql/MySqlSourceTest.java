@@ -308,6 +308,23 @@ class MySqlSourceTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "MySQL's columns have no numbers that a rename keeps",
+      withExceptions = AssertionError.class)
+  void savedViewNeverReadsAnotherColumnOfTheSameName() throws SQLException {
+    fixture.server.executeSql("CREATE TABLE prices AS SELECT 100 AS amount");
+    waitUntil(() -> fixture.executeQuery("TABLE my.prices").equals("100"));
+    try (Connection connection = fixture.openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE VIEW amounts AS SELECT amount FROM my.prices");
+    }
+    fixture.server.executeSql("ALTER TABLE prices RENAME COLUMN amount TO net");
+    fixture.server.executeSql("ALTER TABLE prices ADD amount INT DEFAULT 119");
+    waitUntil(() -> fixture.executeQuery("SELECT net, amount FROM my.prices").equals("100|119"));
+    assertThat(fixture.executeQuery("TABLE amounts")).isNotEqualTo("119");
+  }
+
+  @Test
   void plansAgainAfterATableHasChanged() {
     assertThat(fixture.executeQuery("SELECT id FROM my.changed")).isEqualTo("1");
     fixture.server.executeSql("ALTER TABLE changed MODIFY id DECIMAL(3,1)");
