@@ -348,6 +348,13 @@ class SourceFunctionTest {
                       connection,
                       "SELECT id, point FROM customers LEFT JOIN pins USING (id) WHERE id IN (2, 3) ORDER BY id"))
               .containsExactly("2|0101" + "0".repeat(38), "3|null");
+          assertThat(
+                  queryRows(
+                      connection,
+                      "SELECT point, name FROM customers JOIN pins USING (id) WHERE id = 2"))
+              .singleElement()
+              .asString()
+              .startsWith("0101" + "0".repeat(38) + "|");
         }
       }
     }

@@ -1,7 +1,6 @@
 package io.crosswind.testbed.mysql;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.crosswind.testbed.client.JdbcClient;
@@ -351,24 +350,20 @@ class MySqlPushdownTest {
         .matches("(?s)220(08|21).*staff.*");
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = ';',
-      value = {
-        "SELECT branch, sum(amount) FROM ROWS GROUP BY 1; SUM(; east|45000",
-        "SELECT id, day FROM ROWS ORDER BY id LIMIT 1; ORDER BY t1.`id` LIMIT; 1|2024-01-01"
-      })
-  void pushesDownThroughARowFilterOfTwoSources(
-      String template, String expectedClause, String expectedRows) {
-    String sql =
-        template.replace(
-            "ROWS",
-            "(SELECT * FROM my.sales WHERE branch IN (SELECT branch FROM pg.managers WHERE login = 'ana') OFFSET 0) s");
-    await()
-        .atMost(Duration.ofSeconds(30))
-        .untilAsserted(
-            () -> assertThat(fixture.executeQuery("EXPLAIN " + sql)).contains(expectedClause));
-    assertThat(fixture.executeQuery(sql)).isEqualTo(expectedRows);
+  @Test
+  void checksValuesAboveAGroupingOrLimit() {
+    String rows =
+        "(SELECT * FROM my.sales WHERE branch IN (SELECT branch FROM pg.managers WHERE login = 'ana') OFFSET 0) s";
+    String limitSql = "SELECT day FROM %s LIMIT 1".formatted(rows);
+    String groupingSql = "SELECT branch, sum(amount) FROM %s GROUP BY 1".formatted(rows);
+    // Costs decide where the operator runs, provided that no check is below it.
+    String check = "|crosswind_check_value.*\\s+Limit.*\\s+(Project.*\\s+)?";
+    assertThat(fixture.executeQuery("EXPLAIN " + limitSql))
+        .containsPattern("`sales`.* LIMIT \\d" + check + "Limit.*count='1'");
+    assertThat(fixture.executeQuery("EXPLAIN " + groupingSql))
+        .containsPattern("SUM\\(" + check + "Aggregate");
+    assertThat(fixture.executeQuery(limitSql)).isEqualTo("2024-01-01");
+    assertThat(fixture.executeQuery(groupingSql)).isEqualTo("east|45000");
   }
 
   private static List<String> sortLines(String text) {
