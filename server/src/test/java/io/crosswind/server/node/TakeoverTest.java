@@ -152,13 +152,15 @@ class TakeoverTest {
   @Test
   void queryThatIsCancelledDuringItsTakeoverStops() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(3);
-        var coordinator = new ApiClient(cluster, 2, "root", "")) {
-      blockTakeoverPlanning(cluster);
+        var coordinator = new ApiClient(cluster, 2, "root", "");
+        PostgresConnection blocker = cluster.getSource().openConnection("sales")) {
+      blockTakeoverPlanning(cluster, blocker);
       String path =
           coordinator.postSql("TABLE slow_rows").headers().firstValue("Location").orElseThrow();
       TestPostgres.waitUntil(() -> coordinator.getPath(path).body().contains("\"attempt\":2"));
       assertThat(coordinator.sendRequest("DELETE", path, "").body()).contains("cancelled");
 
+      blocker.executeScript("COMMIT");
       cluster.getSource().executeScript("crm", "CREATE DATABASE missing TEMPLATE postgres");
       TestPostgres.waitUntil(
           () -> cluster.runQuery(0, "SELECT count(*) FROM down.customers").equals("20"));
@@ -194,8 +196,9 @@ class TakeoverTest {
   @Test
   void statementTimeoutEndsThePlanningOfATakeover() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(3);
-        var coordinator = new ApiClient(cluster, 2, "root", "")) {
-      blockTakeoverPlanning(cluster);
+        var coordinator = new ApiClient(cluster, 2, "root", "");
+        PostgresConnection blocker = cluster.getSource().openConnection("sales")) {
+      blockTakeoverPlanning(cluster, blocker);
       String body =
           """
           {"sql": "TABLE slow_rows", "settings": {"statement_timeout": "3s"}}
@@ -205,6 +208,7 @@ class TakeoverTest {
       JsonNode report = coordinator.getPath(path).parseJson();
       assertThat(report.path("error").path("sqlstate").asText()).isEqualTo("57014");
       assertThat(report.path("actual_ms").asLong()).isBetween(2_900L, 15_000L);
+      assertThat(report.path("stages")).as(report.toString()).isEmpty();
     }
   }
 
@@ -270,8 +274,12 @@ class TakeoverTest {
     }
   }
 
-  /** The nodes that take over from node 2 must first restore the entry {@code slow_rows}. */
-  private static void blockTakeoverPlanning(TestCluster cluster) throws IOException {
+  /**
+   * The nodes that take over from node 2 must restore the entry {@code slow_rows}. They first
+   * refresh its schema, which waits until {@code blocker} commits.
+   */
+  private static void blockTakeoverPlanning(TestCluster cluster, PostgresConnection blocker)
+      throws IOException {
     breakResultDirectory(cluster, 2);
     cluster.waitForGateways();
     for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
@@ -281,6 +289,8 @@ class TakeoverTest {
           nodeIndex == 2 ? "slow_rows, source: sales" : "down_rows, source: down");
     }
     TestPostgres.waitUntil(() -> cluster.runQuery(0, "TABLE down_rows").startsWith("08"));
+    TestPostgres.waitUntil(() -> cluster.runQuery(2, "TABLE slow_rows LIMIT 0").isEmpty());
+    blocker.executeScript("BEGIN; LOCK pg_description");
   }
 
   private static void configureSlowTable(TestCluster cluster, int nodeIndex, String entry)
