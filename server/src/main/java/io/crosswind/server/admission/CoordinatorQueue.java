@@ -26,8 +26,11 @@ final class CoordinatorQueue {
   private static final int CORE_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 18);
 
-  /** The rate that is assumed unless a lower one is measured. See journal/scale-bursts.md. */
+  /** The rate that is assumed until one is measured. See journal/scale-bursts.md. */
   static final double QUERIES_PER_SECOND = 16.0 * CORE_COUNT;
+
+  /** Planning may run ahead of the executions, so a higher rate of it proves nothing more. */
+  private static final double MAX_QUERIES_PER_SECOND = 2 * QUERIES_PER_SECOND;
 
   /** The limit never falls below this many queries, whose stages may keep the cores busy. */
   private static final int MIN_QUERY_COUNT = 16;
@@ -54,7 +57,7 @@ final class CoordinatorQueue {
   private final LongSupplier nanoClock;
 
   private final PreparationRate analysisRate =
-      new PreparationRate(MIN_QUERY_COUNT, 1 / QUERIES_PER_SECOND);
+      new PreparationRate(MIN_QUERY_COUNT, 1 / MAX_QUERIES_PER_SECOND);
   private final PreparationRate planningRate =
       new PreparationRate(MIN_QUERY_COUNT, 1 / QUERIES_PER_SECOND);
 
@@ -144,7 +147,9 @@ final class CoordinatorQueue {
 
   /** The slower step decides the rate of both. */
   private double getQuerySeconds() {
-    return Math.max(analysisRate.getIntervalSeconds(), planningRate.getIntervalSeconds());
+    return Math.max(
+        1 / MAX_QUERIES_PER_SECOND,
+        Math.max(analysisRate.getIntervalSeconds(), planningRate.getIntervalSeconds()));
   }
 
   private void sampleDuringOverload() {

@@ -38,8 +38,8 @@ final class PreparationRate {
     meanSeconds = defaultSeconds;
   }
 
-  /** Returns the mean time between two departures, and at least {@code defaultSeconds}. */
+  /** Returns the mean time between two departures; {@code defaultSeconds} until one is measured. */
   synchronized double getIntervalSeconds() {
-    return Math.max(defaultSeconds, meanSeconds);
+    return meanSeconds;
   }
 }

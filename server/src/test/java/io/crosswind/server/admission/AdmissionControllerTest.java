@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -600,6 +601,23 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void admitsMoreQueriesWhileAPlanningQueueDrainsFasterThanAssumed() {
+    Plan plan = createPlan(ORDERS, 0, 100);
+    telemetry.isCpuSaturated = true;
+
+    QueryError refusal =
+        runInPlanningQueue(
+            16,
+            () -> {
+              IntStream.range(0, 100).forEach(_ -> admission.runPlanning("ann", () -> true));
+              return admitUntilRefusal("ann", plan);
+            });
+
+    assertThat(refusal.message()).contains("this node");
+    assertThat(reservations).hasSizeGreaterThan((int) (10 * CoordinatorQueue.QUERIES_PER_SECOND));
+  }
+
+  @Test
   void refusalsEndWithTheCpuSaturationAlthoughQueriesKeepArriving() {
     Plan plan = createPlan(ORDERS, 0, 100);
     telemetry.isCpuSaturated = true;
@@ -661,6 +679,12 @@ class AdmissionControllerTest {
   private void recordPlans(Plan plan) {
     admitTypicalPlans(plan, ShapeDemands.PLAN_COUNT);
     reservations.forEach(Reservation::close);
+  }
+
+  private <T> T runInPlanningQueue(int queryCount, Supplier<T> action) {
+    return queryCount == 0
+        ? action.get()
+        : admission.runPlanning("ann", () -> runInPlanningQueue(queryCount - 1, action));
   }
 
   private int countPreadmissions() {
