@@ -83,11 +83,13 @@ class FanOutPlanTest {
   }
 
   @Test
-  void filtersByTuplesIfNoColumnOfAKeyIsSelectiveAlone() {
+  void filtersByTuplesUnlessAColumnOfTheKeyIsConstant() {
     String sql =
-        "SELECT n.score FROM users u JOIN notes n ON n.score = u.team AND n.topic = u.id WHERE tier = 'a' AND home = 'b'";
+        "SELECT n.key FROM tokens t JOIN notes n ON n.score = t.owner AND n.topic = t.kind WHERE t.token::text LIKE 'a%'";
 
     assertThat(findStatement(createPlan(sql), "notes")).contains("EXISTS", "$1", "$2");
+    assertThat(findStatement(createPlan(sql + " AND t.kind = 1"), "notes"))
+        .doesNotContain("EXISTS");
   }
 
   private static Plan createPlan(String sql) {
