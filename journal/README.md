@@ -72,6 +72,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Admission and overload
 
+- [Deciding on a burst as it arrives](admission-on-arrival.md)
 - [A queue before the start](admission-start-queue.md)
 - [One delay controller in place of the throttles](admission-delay-controller.md)
 - [Herding and overload](admission-herding-and-overload.md)

@@ -53,3 +53,22 @@ The 35th percentile and the square root were selected by replaying three runs ag
 each plan shape helps no first run. All three are deleted, with the separate additive overhead. The calibrator now keeps the median
 ratio of actual to predicted time for each power of two of the prediction and each power of five of the concurrency. Any curve
 between additive and multiplicative can come out of that table. Its error in bursts has not been compared with the formulas' on the same runs.
+
+## An earlier burst does not predict the next
+
+After a slow burst, the estimates of a faster one were up to four times too high, because the table held the slow one's errors. A replay of 45 logged bursts of 40 to 1,000 queries, on three schemas and contended cores, compared the options:
+
+| Correction from 25 concurrent queries on | Mean of the bursts' median errors | Bursts above 30% |
+|---|---|---|
+| The table | 24.8% | 14 |
+| The table, and at least the running queries times the interval of planning (`dac3ff9a`) | 24.6% | 13 |
+| That bound alone | 26.5% | 9 |
+| The table, emptied after 5 s without a burst | 20.6% | 10 |
+| That, with one set of samples for all these levels (chosen) | 20.2% | 9 |
+| That, with the bound | 20.7% | 7 |
+
+The bound is Little's law. It halved the error where the coordinator was the bottleneck, but raised it where queries waited for a source, so it was removed in `b3730955`.
+
+On quiet cores, 18 bursts of 200 had median errors of 20 to 153% in 0.4.0 and 9 to 58% afterwards. Their medians are 37 and 33%, and 3 and 9 of them meet the goal of 30%. Bursts of 1,000 stayed at 28%.
+What remains is a burst's first second, in which no query has ended. The models lack the nodes' run queue, which makes estimates up to 2.3 times too low, and count statements that will be merged in full, which makes them up to 7 times too high.
+The run on 60 sources of 20 GB, with errors of 65 to 85%, was not repeated.
