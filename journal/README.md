@@ -114,6 +114,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Confirming proofs: batches or leases](catalog-proof-batches.md)
 - [Proofs and locks on saturated nodes](catalog-proofs-under-load.md)
 - [The rule for proofs](catalog-proof-rule.md)
+- [Proofs in a burst](catalog-proof-bursts.md)
 - [Large catalogs](catalog-large.md)
 - [A column that one source renames or drops](catalog-renamed-columns.md)
 - [Foreign keys in the catalog](catalog-foreign-keys.md)
