@@ -75,3 +75,8 @@ The last queries were last because they arrived last, and waited for cores. A co
 | Admission and analysis | 2 to 4% |
 
 Planning for free would thus gain a sixth. The collector cannot meet its pause goal of 20 ms, so it shrinks the young generation to 60 MB and pauses for 30 ms three times a second. A larger minimum was not tried.
+
+## Lasting overloads after the change
+
+`crosswind-testbed overload --multiple 2,10` ran once on `dcbec6e1`, with one core for each node. All eight overloads of a source, a link, the nodes' CPU and the heap passed: of 1,131 accepted queries none was late, and the longest took 18 s.
+A refusal's p99 was 0.07 to 0.49 s. Goodput was 98 to 157% of the measured capacity, except for 77% at twice a link's capacity, where the nodes' cores were the limit too.

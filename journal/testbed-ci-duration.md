@@ -83,3 +83,8 @@ of 60 to 140, it took 17:23, and two tests failed; both were fixed in the produc
 
 Outside CI they went unwatched, and 13 were accepted at a pass rate of 0%. In two more runs on four cores, 12 of the 18 never passed. Five of those fail for a reason that no machine's speed changes, and are plain expected failures now.
 The other seven lose a race for a core or against a timer, so a fast or a stalled machine could pass one, and an expected failure that passes would fail CI. They keep the tag. `.ci/run` runs all tagged tests once, on the fault run's cores, and only reports the result.
+
+## Eight cores
+
+On 8 cores and 32 GiB the phases run one after another, and every test passed unchanged at the first attempt. That run took 61 minutes, beside other builds that raised the load average to 56.
+With less competition the server's tests take 21 minutes in five JVMs, and keep the cores 80 to 95% busy, so more JVMs would gain little. The testbed's tests get three JVMs, as they do on ten cores, and then leave a quarter to a half of the cores idle.
