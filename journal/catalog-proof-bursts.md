@@ -27,7 +27,7 @@ All processes share one machine, behind a packet-level WAN of five regions, 65 t
 
 | Change | Why it is exact | Gain |
 |---|---|---|
-| A call serves every query that joined its group before the call was sent, however long planning takes. A backlog thus sends fewer calls. | The reads still begin after the submission. A call that has met an outage or a change is not reused, and a cached result counts as old as its call. | With the next two. Lookups: 0.75 to 0.31 s, and the sources' CPU 2.4 to 0.8 s a burst. Small tiles: p99 3.2 to 3.7 s became 2.3 to 3.5. |
+| A call serves every query that joined its group before the call was sent, however long planning takes. A backlog thus sends fewer calls. | The reads still begin after the submission. A call that has met an outage or a change is not reused, and a cached result counts as old as its call. | With the next two. Lookups, in single runs of which the first had a busier host: 0.75 to 0.31 s, and the sources' CPU 2.4 to 0.8 s a burst. Small tiles: p99 3.2 to 3.7 s became 2.3 to 3.5. |
 | `BatchConfirmation` follows a call once for all its queries. A query wakes only when that changes, or when one of its own statements has verified a source. One timer for each call remains, for a lost gateway. | Each query still applies its own permission for a last proof. | Proofs fell from 28% of the collapsed coordinator's profile to 5% |
 | `PollRateLimiter` spreads safe points to at most 400 ms, and progress checks to 800 ms, from 25 and 100 waiting executions for each core | Reports still wake them at once | Not timed alone |
 | A gateway's rounds are four times as far apart as their median read takes beyond its round trip, up to 200 ms. It saves three rounds, not 50. | Only a read's start moves | Small tiles: p99 2.3 to 3.5 s became 1.3 to 2.5 in runs without stolen CPU time, and 2.0 to 3.1 in one with it |
@@ -42,7 +42,7 @@ Four BBR flows fill the link to the farthest region, at 10 Mbit/s with 1% loss. 
 
 | Second route | p99 in each run, s |
 |---|---|
-| None | 0.74, 1.05, 0.77 |
+| None | 0.74, 1.05, 0.77; in 0.4.0 0.50, 0.78, 0.77 |
 | While the link model shows loss or a queue, as for rows (`e2cbe5b9`) | 0.58, 0.37, 0.94 |
 | **Always** | 0.25, 0.22; in the final runs 0.41, 0.37, 0.24 |
 
@@ -75,6 +75,7 @@ The median estimate missed by 20 to 27% for the lookups on 12 cores, and 25 to 3
 
 - **The sources' cores.** While a burst of tiles lasts, they use 22 to 28 s on 6 cores, which is 3.7 s or more; the last query arrives after 1 s. A typical tile waits for the slowest of 200 reads, and the slowest for a slot at a source.
   Half of the burst still costs 19 to 20 s there, so most of that does not depend on the queries. In small tiles, `pg_stat_statements` counted 4,200 reads of proofs in all, 106 logins that each plan the checks again, and 518 load probes of 19 ms, which share the proofs' connection.
+- **Proofs are not the whole cost.** With `trust_values`, one run of small tiles had a p99 of 1.6 to 2.5 s, against 1.5 to 2.0 with proofs on a quieter host. The sources used 4.6 to 7.8 s instead of 7.7 to 8.8.
 - **A burst does not cost one read of each source.** Each coordinator needs a new call for the queries that arrived after its last one, so arrivals over a second cost 5 to 50 rounds.
 - **The coordinators** need 39 to 50 s on 18 cores, with a flat profile: planning 12%, compilers 12%, garbage collection 18%, the exchange 8%, proofs under 4%.
 - **After the kill**, the campaign starts within 0.5 s, and the lost gateway's servers move 1.2 to 1.5 s later. Acknowledgements pause for about 1.5 s, and the backlog meets the same cores.
