@@ -164,6 +164,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Sources larger than memory](scale-large-sources.md)
 - [The fleet of 60 sources of 20 GB](scale-fleet-of-60.md)
 - [Where the time goes at full size](where-time-goes.md)
+- [Bursts and tails on one large machine](scale-bursts-on-one-machine.md)
 - [The soak test fails on disk growth](soak-history-growth.md)
 - [Load and source count on separate machines](scale-separate-machines.md)
 
