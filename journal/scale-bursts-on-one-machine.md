@@ -27,7 +27,7 @@ Times are in seconds.
 | The same, a day's join of `logistics` | 1.2; 8.9 at the nodes' CPU | 1.8 to 2.6; 2.5 to 3.9 | 1.7 to 1.9; 2.7 to 3.0 | **Missed** | Nodes 86% busy: compilers 20 to 25% of that, planning 16 to 18%, the collector 8 to 18% | The same |
 | [Joins that fan out](planner-fan-out-joins.md); two runs of 0.5.0 | Slowdown 1.7 | 0.42 to 0.45; slowdown 3.4 to 3.6 | 0.40 to 0.42; 2.5, 3.4 | 4, which 0.4.0 meets on this schema too | Slowest 5%, ms: propagation 290 to 340, transfers 170 to 740, sources 95 to 140, nodes 20 to 50 | A congested link or a slowed source |
 | Steady `logistics`, regional | 0.18 | 0.342, 0.352, 0.344; slowdown 2.9, 3.0, 2.6 | 0.347, 0.362, 0.345; 2.7, 3.0, 2.3 | Median at most 5% more | [Dependent round trips](latency-bounds.md) | |
-| [The same, central](latency-central-tail.md) | 0.18; slowdown 1.6 | 0.432, 0.550, 0.421; 4.7, 5.2, 3.5 | 0.442, 0.572, 0.432; 4.4, 7.5, 3.8 | 3.2: **missed** | Slowest 5%: propagation and transfers 66 to 88% | Five dependent levels, or megabytes on a congested link |
+| [The same, central](latency-central-tail.md) | 0.18; slowdown 1.6 | 0.432, 0.550, 0.421; 4.7, 5.2, 3.5 | 0.442, 0.572, 0.432; 4.4, 7.5, 3.8 | 3.2: **missed** | Slowest 5%: propagation and transfers 66 to 92% | Five dependent levels, or megabytes on a congested link |
 
 ## What stands in the way
 
