@@ -1,5 +1,7 @@
 package io.crosswind.testbed.differential;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Stopwatch;
 import io.crosswind.testbed.deployment.Deployment;
 import io.crosswind.testbed.deployment.DeploymentOptions;
@@ -86,6 +88,9 @@ public final class DifferentialCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    checkArgument(
+        generator != GeneratorKind.OVERRUNS || mySqlProducts.isEmpty(),
+        "--generator overruns cannot be combined with --mysql");
     var run =
         new DifferentialRun(
             variants,
@@ -122,6 +127,18 @@ public final class DifferentialCommand implements Callable<Integer> {
     }
   }
 
+  private void checkSchema(DifferentialRun run, Fleet fleet, List<TestTable> tables, long seed) {
+    if (generator != GeneratorKind.OVERRUNS) {
+      run.checkQueries(fleet, generator, tables, seed, queryCount, connectionCount);
+      return;
+    }
+    try (var injector =
+        new OverrunInjector(TestCluster.ALL_SOURCES.stream().map(fleet::getServer).toList())) {
+      run.checkQueries(fleet, generator, tables, seed, queryCount, connectionCount);
+      System.out.printf("-- seed %d stopped %d backends%n", seed, injector.getOverrunCount());
+    }
+  }
+
   private void checkSchemas(DifferentialRun run) throws InterruptedException {
     long endSeed = firstSeed + schemaCount;
     for (long seed = firstSeed; seed < endSeed && !run.hasTooManyDifferences(); seed++) {
@@ -136,7 +153,7 @@ public final class DifferentialCommand implements Callable<Integer> {
               : MySqlCluster.startFleet(
                   tables, seed, layout, mySqlProducts, outputDirectory.resolve("seed-" + seed))) {
         var stopwatch = Stopwatch.createStarted();
-        run.checkQueries(fleet, generator, tables, seed, queryCount, connectionCount);
+        checkSchema(run, fleet, tables, seed);
         System.out.printf("-- seed %d took %s; so far %s%n", seed, stopwatch, run.formatSummary());
         if (keepsRunning && (seed == endSeed - 1 || run.hasTooManyDifferences())) {
           System.out.printf(

@@ -79,9 +79,10 @@ final class DifferentialRun {
         generator == GeneratorKind.SPECIAL_VALUES
             ? DifferentialRun::createOutputSettings
             : DifferentialRun::createSessionSettings,
-        generator == GeneratorKind.MEMORY || generator == GeneratorKind.INTERACTIONS
-            ? MEMORY_REFERENCE_TIMEOUT
-            : REFERENCE_TIMEOUT,
+        switch (generator) {
+          case MEMORY, INTERACTIONS, OVERRUNS -> MEMORY_REFERENCE_TIMEOUT;
+          default -> REFERENCE_TIMEOUT;
+        },
         connectionCount);
   }
 

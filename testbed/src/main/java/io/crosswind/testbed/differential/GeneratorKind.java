@@ -10,7 +10,9 @@ enum GeneratorKind {
   MEMORY,
   PUSHDOWN,
   INTERACTIONS,
-  FAN_OUT;
+  FAN_OUT,
+  /** Its queries run beside an {@link OverrunInjector}. */
+  OVERRUNS;
 
   Fragment generateQuery(List<TestTable> tables, long seed) {
     return switch (this) {
@@ -21,6 +23,7 @@ enum GeneratorKind {
       case MEMORY -> GrammarGenerator.generateQuery("MEMORY_QUERY", tables, seed);
       case INTERACTIONS -> GrammarGenerator.generateQuery("INTERACTION_QUERY", tables, seed);
       case FAN_OUT -> GrammarGenerator.generateQuery("FAN_OUT_QUERY", tables, seed);
+      case OVERRUNS -> GrammarGenerator.generateQuery("OVERRUN_QUERY", tables, seed);
     };
   }
 }

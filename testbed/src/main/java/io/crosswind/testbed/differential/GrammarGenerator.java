@@ -81,7 +81,8 @@ final class GrammarGenerator {
             "special-values.sql",
             "memory.sql",
             "interactions.sql",
-            "fan-out.sql")
+            "fan-out.sql",
+            "overruns.sql")
         .map(name -> SqlResources.readText(GrammarGenerator.class, name))
         .flatMap(grammar -> Splitter.on("\n-- rule ").splitToStream(grammar).skip(1))
         .map(rule -> rule.replaceAll("(?m)^--.*", "").split("\n", 2))

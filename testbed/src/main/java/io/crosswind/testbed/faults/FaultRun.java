@@ -23,10 +23,14 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +50,10 @@ final class FaultRun implements AutoCloseable {
   private static final double WRITES_PER_SECOND = 40;
   private static final double HTTP_SHARE = 0.7;
   private static final double LONG_QUERY_SHARE = 0.005;
+  private static final double INTERRUPTED_SHARE = 0.1;
+  private static final int MAX_TIMEOUT_MILLIS = 6_000;
+  private static final int MAX_CANCELLATION_DELAY_MILLIS = 1_000;
+  private static final Duration REQUEST_INTERVAL = Duration.ofMillis(500);
   private static final int AUDIT_CONCURRENCY = 128;
   private static final int RECENT_QUERY_COUNT = 400;
   private static final Duration WARMUP = Duration.ofSeconds(5);
@@ -61,11 +69,7 @@ final class FaultRun implements AutoCloseable {
   private final List<QueryHistory> histories = Collections.synchronizedList(new ArrayList<>());
   private final Map<String, NodeDisk> disks;
   private final QueryDriver driver;
-  private volatile boolean usesRandomPlans;
-
-  FaultRun(Fleet fleet, ClusterSpec cluster, Schedule schedule, EventLog log) {
-    this(fleet, cluster, schedule, log, null);
-  }
+  private final Traffic traffic;
 
   /**
    * Loads the tables and starts the cluster, with one source on {@code mySqlProduct} unless that is
@@ -76,10 +80,12 @@ final class FaultRun implements AutoCloseable {
       Fleet fleet,
       ClusterSpec cluster,
       Schedule schedule,
+      Traffic traffic,
       EventLog log,
       @Nullable MySqlProduct mySqlProduct) {
     this.fleet = fleet;
     this.schedule = schedule;
+    this.traffic = traffic;
     this.log = log;
     Parallel.runForEach(
         writers.keySet(), t -> fleet.getServer(t.source()).executeSql(t.buildCreateSql()));
@@ -96,8 +102,7 @@ final class FaultRun implements AutoCloseable {
     driver = new QueryDriver(fleet.getNodes(), http, timeline, schedule.getStallTimeout());
   }
 
-  FaultSummary runFaults(double queriesPerSecond, long seed, boolean randomPlans) {
-    usesRandomPlans = randomPlans;
+  FaultSummary runFaults(long seed) {
     List<BackgroundClient> writerClients =
         writers.entrySet().stream()
             .map(e ->
@@ -113,6 +118,7 @@ final class FaultRun implements AutoCloseable {
               new RoleFinder(fleet.getNodes(), http),
               generator,
               (protocol, query, node) -> startClient(clients, protocol, query, node),
+              traffic.burstSize(),
               new SplittableRandom(~seed));
       var injector =
           new FaultInjector(
@@ -125,11 +131,17 @@ final class FaultRun implements AutoCloseable {
       isRecovered =
           CompletableFuture.supplyAsync(
               () -> injectFaults(injector, scheduleRandom), Thread.ofPlatform()::start);
+      if (traffic.sendsAllRequests()) {
+        var register = new ViewRegister(log);
+        repeatRequest(clients, isRecovered, register::writeValue);
+        repeatRequest(clients, isRecovered, register::readValue);
+        repeatRequest(clients, isRecovered, this::checkListing);
+      }
       while (!isRecovered.isDone()) {
         startQuery(clients, random);
         startAudit(clients, random);
         sleepUninterruptibly(
-            Duration.ofNanos((long) (random.nextExponential() * 1e9 / queriesPerSecond)));
+            Duration.ofNanos((long) (random.nextExponential() * 1e9 / traffic.queriesPerSecond())));
       }
     }
     if (isRecovered.join()) {
@@ -193,8 +205,38 @@ final class FaultRun implements AutoCloseable {
       ExecutorService clients, Protocol protocol, CheckedQuery query, CrosswindNode node) {
     QueryHistory history = createHistory(protocol, query);
     history.firstNodeId = node.getId();
+    if (traffic.sendsAllRequests()) {
+      history.timeoutMillis = drawInterruptionMillis(MAX_TIMEOUT_MILLIS);
+      history.cancellationDelayMillis =
+          protocol == Protocol.HTTP ? drawInterruptionMillis(MAX_CANCELLATION_DELAY_MILLIS) : 0;
+    }
     clients.execute(() -> driver.runQuery(history, node));
     return history;
+  }
+
+  private static int drawInterruptionMillis(int maxMillis) {
+    RandomGenerator random = ThreadLocalRandom.current();
+    return random.nextDouble() < INTERRUPTED_SHARE ? random.nextInt(1, maxMillis) : 0;
+  }
+
+  /** Sends {@code request} to random nodes until {@code lastFault} has ended. */
+  private void repeatRequest(
+      ExecutorService clients, Future<?> lastFault, Consumer<CrosswindNode> request) {
+    clients.execute(() -> {
+      while (!lastFault.isDone()) {
+        request.accept(drawNode(ThreadLocalRandom.current()));
+        sleepUninterruptibly(REQUEST_INTERVAL);
+      }
+    });
+  }
+
+  private void checkListing(CrosswindNode node) {
+    Map<String, String> statesById = http.listStates(node);
+    for (QueryHistory history : List.copyOf(histories)) {
+      Optional.ofNullable(history.getAcknowledgement())
+          .map(acknowledgement -> statesById.get(acknowledgement.id()))
+          .ifPresent(state -> history.observeListedState(node.getId(), state));
+    }
   }
 
   /** Asks a random node, which may be failing or just back, about an earlier query. */
@@ -233,7 +275,7 @@ final class FaultRun implements AutoCloseable {
   private synchronized QueryHistory createHistory(Protocol protocol, CheckedQuery query) {
     var versions = Map.copyOf(Maps.transformValues(writers, TableWriter::getCommittedVersion));
     var history = new QueryHistory("query-" + histories.size(), protocol, query, versions, log);
-    history.randomPlanSeed = usesRandomPlans ? histories.size() + 1 : 0;
+    history.randomPlanSeed = traffic.usesRandomPlans() ? histories.size() + 1 : 0;
     histories.add(history);
     return history;
   }

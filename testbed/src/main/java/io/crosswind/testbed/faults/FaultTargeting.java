@@ -26,10 +26,16 @@ final class FaultTargeting {
   private final RoleFinder roles;
   private final QueryGenerator generator;
   private final QueryStarter starter;
+  private final int burstSize;
   private final RandomGenerator random;
 
   FaultTargeting(
-      RoleFinder roles, QueryGenerator generator, QueryStarter starter, RandomGenerator random) {
+      RoleFinder roles,
+      QueryGenerator generator,
+      QueryStarter starter,
+      int burstSize,
+      RandomGenerator random) {
+    this.burstSize = burstSize;
     this.roles = roles;
     this.generator = generator;
     this.starter = starter;
@@ -52,7 +58,7 @@ final class FaultTargeting {
 
   /**
    * Submits slow queries of every source to the target, and of the target's table to the other
-   * nodes. Returns shortly after they have been acknowledged.
+   * nodes. Once they have been acknowledged, starts the burst and returns during it.
    */
   void loadTarget(Target target) {
     var histories = new ArrayList<QueryHistory>();
@@ -77,7 +83,21 @@ final class FaultTargeting {
                     && history.getAcknowledgement() == null)) {
       sleepUninterruptibly(Duration.ofMillis(5));
     }
+    startBurst();
     sleepUninterruptibly(
-        Duration.ofMillis(ThreadLocalRandom.current().nextInt(MAX_FAULT_DELAY_MILLIS)));
+        Duration.ofMillis(ThreadLocalRandom.current().nextInt(burstSize + MAX_FAULT_DELAY_MILLIS)));
+  }
+
+  /** Half of the queries repeat the previous one, so that they may share an execution. */
+  private void startBurst() {
+    RandomGenerator burstRandom = ThreadLocalRandom.current();
+    CheckedQuery query = generator.drawQuery(burstRandom);
+    for (int index = 0; index < burstSize; index++) {
+      query = burstRandom.nextBoolean() ? query : generator.drawQuery(burstRandom);
+      starter.startQuery(
+          FaultInjector.drawItem(burstRandom, List.of(QueryHistory.Protocol.values())),
+          query,
+          FaultInjector.drawItem(burstRandom, roles.nodes()));
+    }
   }
 }

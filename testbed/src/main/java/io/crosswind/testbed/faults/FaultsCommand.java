@@ -40,6 +40,16 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--rate", description = "Queries per second.")
   private double queriesPerSecond = 15;
 
+  @Option(
+      names = "--burst",
+      description = "Queries that arrive at once before each fault of a node.")
+  private int burstSize;
+
+  @Option(
+      names = "--all-requests",
+      description = "Also cancel queries, set timeouts, list queries and replace a saved view.")
+  private boolean sendsAllRequests;
+
   @Option(names = "--seed", description = "Determines the queries, the faults and their targets.")
   private long seed = 1;
 
@@ -65,6 +75,7 @@ public final class FaultsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     checkArgument(queriesPerSecond > 0, "--rate must be positive, got %s", queriesPerSecond);
+    checkArgument(burstSize >= 0, "--burst must not be negative, got %s", burstSize);
     checkArgument(layout != Layout.SINGLE_NODE, "--layout must be regional or central");
     checkArgument(maxOverlapCount >= 1, "--overlap must be at least 1, got %s", maxOverlapCount);
     checkArgument(
@@ -86,10 +97,11 @@ public final class FaultsCommand implements Callable<Integer> {
     var schedule =
         new FaultRun.Schedule(
             kinds, faultCount, maxOverlapCount, Range.closedOpen(minHoldMillis, maxHoldMillis));
+    var traffic = new Traffic(queriesPerSecond, burstSize, usesRandomPlans, sendsAllRequests);
     try (var log = new EventLog(runDirectory.resolve("events.jsonl"));
         Fleet fleet = Fleet.start(FaultFleet.createFleetSpec(runDirectory));
-        var run = new FaultRun(fleet, cluster, schedule, log, mySqlProduct)) {
-      return run.runFaults(queriesPerSecond, seed, usesRandomPlans);
+        var run = new FaultRun(fleet, cluster, schedule, traffic, log, mySqlProduct)) {
+      return run.runFaults(seed);
     }
   }
 }

@@ -10,13 +10,16 @@ import com.google.common.collect.Streams;
 import io.crosswind.testbed.fleet.CrosswindNode;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -44,9 +47,7 @@ final class HttpObserver implements AutoCloseable {
   void submitQuery(QueryHistory history, CrosswindNode node) {
     boolean wasAcknowledged = history.getAcknowledgement() != null;
     ObjectNode submission = JSON.createObjectNode().put("sql", history.query.sql());
-    if (history.randomPlanSeed != 0) {
-      submission.putObject("settings").put("crosswind.random_plan_seed", history.randomPlanSeed);
-    }
+    history.getSettings().forEach(submission.putObject("settings")::put);
     String body = submission.toString();
     try {
       HttpResponse<String> response =
@@ -67,6 +68,9 @@ final class HttpObserver implements AutoCloseable {
         history.reportViolation(
             Promise.IDEMPOTENT_SUBMISSION, status + " for a known key: " + response.body());
       }
+      if (history.timeoutMillis != 0 && status == 400 && response.body().contains("\"57014\"")) {
+        return;
+      }
       if ((status != 429 && status != 503)
           || response.headers().firstValue("Retry-After").isEmpty()) {
         history.reportViolation(Promise.RETRY_HINT, status + " " + response.body());
@@ -82,7 +86,7 @@ final class HttpObserver implements AutoCloseable {
     boolean wasAnswered = history.getAnswerNanos() != null;
 
     try {
-      String body = readBody(history, node, "?wait_ms=" + waitMillis);
+      String body = readBody(history, node, "GET", "?wait_ms=" + waitMillis);
       if (history.observeReport(node.getId(), JSON.readValue(body, ObjectNode.class))) {
         return true;
       }
@@ -93,6 +97,33 @@ final class HttpObserver implements AutoCloseable {
       history.recordEvent("no report from " + node.getId(), e);
     }
     return false;
+  }
+
+  /** Cancels an acknowledged query. */
+  void cancelQuery(QueryHistory history, CrosswindNode node) {
+    history.recordEvent("cancellation sent to " + node.getId(), "");
+    try {
+      String body = readBody(history, node, "DELETE", "");
+      if (!history.observeReport(node.getId(), JSON.readValue(body, ObjectNode.class))) {
+        history.reportViolation(Promise.TIMELY_INTERRUPTION, "the cancellation returned " + body);
+      }
+    } catch (IOException e) {
+      history.recordEvent("no reply to the cancellation from " + node.getId(), e);
+    }
+  }
+
+  /** Returns the states in the node's list of queries by ID, or an empty map without a list. */
+  Map<String, String> listStates(CrosswindNode node) {
+    var statesById = new HashMap<String, String>();
+    try {
+      for (JsonNode report :
+          JSON.readTree(readResource(node, "/v1/queries").orElse("{}")).path("queries")) {
+        statesById.put(report.path("id").asText(), report.path("state").asText());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return statesById;
   }
 
   /**
@@ -106,7 +137,7 @@ final class HttpObserver implements AutoCloseable {
     for (int requestIndex = 0; failureCount < nodes.size(); requestIndex++) {
       CrosswindNode node = nodes.get(requestIndex % nodes.size());
       try {
-        JsonNode page = JSON.readTree(readBody(history, node, "/results" + parameters));
+        JsonNode page = JSON.readTree(readBody(history, node, "GET", "/results" + parameters));
         for (JsonNode row : page.path("rows")) {
           rows.add(CheckedQuery.formatRow(Streams.stream(row).map(JsonNode::textValue).toList()));
         }
@@ -142,10 +173,13 @@ final class HttpObserver implements AutoCloseable {
     return timeline.hasDoubleDiskLossSince(history.submitNanos);
   }
 
-  private String readBody(QueryHistory history, CrosswindNode node, String suffix)
+  private String readBody(QueryHistory history, CrosswindNode node, String method, String suffix)
       throws IOException {
     String id = requireNonNull(history.getAcknowledgement()).id();
-    HttpResponse<String> response = sendRequest(createRequest(node, "/" + id + suffix));
+    HttpResponse<String> response =
+        sendRequest(
+            createRequest(node, "/" + id + suffix)
+                .method(method, HttpRequest.BodyPublishers.noBody()));
     if (response.statusCode() == 200) {
       return response.body();
     }

@@ -36,6 +36,13 @@ enum Promise {
   RETRY_HINT,
   /** The estimate never changes after acknowledgement, and an answer reports its actual time. */
   REPORTED_TIMES,
+  /**
+   * Only a request cancels an HTTP query, and its response has a final state. A query times out
+   * neither early nor, unless its coordinator has failed, late.
+   */
+  TIMELY_INTERRUPTION,
+  /** Every node reads the last confirmed definition of a saved view, or a later one. */
+  CURRENT_VIEW,
   /** Queries do not block a source's DDL indefinitely. */
   SOURCES_FIRST,
   /** After a fault ends, every node becomes healthy and answers queries. */

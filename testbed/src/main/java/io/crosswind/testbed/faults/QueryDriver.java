@@ -46,6 +46,10 @@ record QueryDriver(
             .findAny()
             .orElseThrow();
     Thread.ofVirtual().start(() -> auditQuery(history, coordinator, 15_000));
+    if (history.cancellationDelayMillis != 0) {
+      sleepUninterruptibly(Duration.ofMillis(history.cancellationDelayMillis));
+      Thread.ofVirtual().start(() -> http.cancelQuery(history, shuffleNodes().getFirst()));
+    }
 
     if (!retryUntilTrue(() -> runHedged(() -> pollReport(history)))) {
       history.reportViolation(

@@ -2,6 +2,7 @@ package io.crosswind.testbed.faults;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
@@ -46,12 +47,20 @@ final class QueryHistory {
    */
   private static final Duration MAX_STATISTICS_DELAY = Duration.ofSeconds(65);
 
+  private static final int MAX_TIMEOUT_DELAY_MILLIS = 1_500;
+
   final String name;
   final Protocol protocol;
   final CheckedQuery query;
 
   /** The query's {@code crosswind.random_plan_seed}; 0 for the plan that the planner chooses. */
   volatile int randomPlanSeed;
+
+  /** The query's {@code statement_timeout}; 0 for the default. */
+  volatile int timeoutMillis;
+
+  /** The time from the acknowledgement to the client's cancellation; 0 for none. */
+  volatile int cancellationDelayMillis;
 
   final long submitNanos = System.nanoTime();
 
@@ -140,6 +149,7 @@ final class QueryHistory {
         checkError(report.path("error"));
       }
       checkAnswerHasSucceeded();
+      checkInterruptionCause(finalReport);
       if (finalReport.isSucceeded() && !report.path("actual_ms").isNumber()) {
         reportViolation(Promise.REPORTED_TIMES, "no actual_ms in " + report);
       }
@@ -153,6 +163,42 @@ final class QueryHistory {
           Promise.SINGLE_OUTCOME, "first %s, then from %s %s".formatted(first, nodeId, report));
     }
     return true;
+  }
+
+  private void checkInterruptionCause(FinalReport report) {
+    JsonNode body = report.body();
+    boolean isCancelledWithoutRequest =
+        protocol == Protocol.HTTP
+            && cancellationDelayMillis == 0
+            && body.path("state").asText().equals("cancelled");
+    // A wrong clock may shorten the timeout of a query that is taken over.
+    boolean isTimedOutEarly =
+        body.path("error").path("message").asText().contains("statement timeout")
+            && (timeoutMillis == 0
+                || (body.path("attempt").asInt() == 1
+                    && Duration.ofNanos(report.timeNanos() - submitNanos).toMillis()
+                        < timeoutMillis));
+    if (isCancelledWithoutRequest || isTimedOutEarly) {
+      reportViolation(Promise.TIMELY_INTERRUPTION, "no request or timeout explains " + body);
+    }
+  }
+
+  /** Checks the query's state in a response of {@code GET /v1/queries}. */
+  synchronized void observeListedState(String nodeId, String state) {
+    if (finalReport != null
+        && FINAL_STATES.contains(state)
+        && !state.equals(finalReport.body().path("state").asText())) {
+      reportViolation(
+          Promise.SINGLE_OUTCOME,
+          "%s lists %s after %s".formatted(nodeId, state, finalReport.body()));
+    }
+  }
+
+  /** Returns the session parameters that the query needs. */
+  Map<String, Integer> getSettings() {
+    return Maps.filterValues(
+        Map.of("crosswind.random_plan_seed", randomPlanSeed, "statement_timeout", timeoutMillis),
+        value -> value != 0);
   }
 
   private synchronized void checkAnswerHasSucceeded() {
@@ -180,6 +226,15 @@ final class QueryHistory {
             submitNanos,
             finalReport.timeNanos() + MAX_STATISTICS_DELAY.toNanos())) {
       return;
+    }
+    if (timeoutMillis != 0
+        && finalReport.body().path("attempt").asInt() == 1
+        && finalReport.isSucceeded()
+        && finalReport.body().path("actual_ms").asDouble()
+            > timeoutMillis + MAX_TIMEOUT_DELAY_MILLIS) {
+      reportViolation(
+          Promise.TIMELY_INTERRUPTION,
+          "statement_timeout was %d ms for %s".formatted(timeoutMillis, finalReport.body()));
     }
     if (statisticsChange != null) {
       reportViolation(Promise.SINGLE_OUTCOME, "the statistics changed: " + statisticsChange);

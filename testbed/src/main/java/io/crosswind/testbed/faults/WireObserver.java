@@ -11,6 +11,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,8 +36,8 @@ final class WireObserver {
                 usesSimpleProtocol ? "simple" : "extended");
     try (Connection connection = DriverManager.getConnection(url);
         Statement statement = connection.createStatement()) {
-      if (history.randomPlanSeed != 0) {
-        statement.execute("SET crosswind.random_plan_seed = " + history.randomPlanSeed);
+      for (Map.Entry<String, Integer> setting : history.getSettings().entrySet()) {
+        statement.execute("SET %s = %d".formatted(setting.getKey(), setting.getValue()));
       }
       executeStatement(history, node, statement);
     } catch (SQLException e) {

@@ -151,6 +151,55 @@ class QueryHistoryTest {
   }
 
   @Test
+  void rejectsACancellationWithoutARequest() {
+    ObjectNode report = createFailedReport("57014").put("state", "cancelled");
+    QueryHistory requested = createHistory(EXPORT);
+    requested.cancellationDelayMillis = 1;
+    requested.observeReport("node", report);
+    assertThat(log.getViolations()).isEmpty();
+    createHistory(EXPORT).observeReport("node", report);
+    assertThat(log.getViolations()).containsExactly(Promise.TIMELY_INTERRUPTION);
+  }
+
+  @Test
+  void rejectsAnEarlyTimeoutAndALateSuccess() {
+    ObjectNode timeoutReport = createFailedReport("57014");
+    timeoutReport
+        .withObject("error")
+        .put("message", "canceling statement due to statement timeout");
+    QueryHistory early = createHistory(EXPORT);
+    early.timeoutMillis = 3_600_000;
+    early.observeReport("node", timeoutReport);
+    for (int actualMillis : List.of(90, 5_000)) {
+      QueryHistory history = createHistory(EXPORT);
+      history.timeoutMillis = 100;
+      history.observeReport("node", createReport(1, "1:1:").put("actual_ms", actualMillis));
+      history.checkAgreement(new FaultTimeline());
+    }
+    assertThat(log.getViolations())
+        .containsExactly(Promise.TIMELY_INTERRUPTION, Promise.TIMELY_INTERRUPTION);
+  }
+
+  @Test
+  void rejectsAListWithAnotherFinalState() {
+    QueryHistory history = createHistory(EXPORT);
+    history.observeReport("node", createReport(1, "1:1:"));
+    history.observeListedState("node", "succeeded");
+    assertThat(log.getViolations()).isEmpty();
+    history.observeListedState("node", "failed");
+    assertThat(log.getViolations()).containsExactly(Promise.SINGLE_OUTCOME);
+  }
+
+  @Test
+  void rejectsAStaleView() {
+    var register = new ViewRegister(log);
+    register.checkValue("node", 3, 3);
+    assertThat(log.getViolations()).isEmpty();
+    register.checkValue("node", 2, 3);
+    assertThat(log.getViolations()).containsExactly(Promise.CURRENT_VIEW);
+  }
+
+  @Test
   void rejectsAnErrorThatNoFaultCauses() {
     createHistory(EXPORT).observeReport("node", createFailedReport("08006"));
     assertThat(log.getViolations()).isEmpty();
