@@ -43,6 +43,11 @@ public final class ClusterCostModel implements CostModel {
     return state;
   }
 
+  /** Returns the model of the same cluster without any other work. */
+  public ClusterCostModel withoutLoad() {
+    return new ClusterCostModel(coordinatorNode, state.withoutLoad(), workModel);
+  }
+
   @Override
   public String getCoordinatorNode() {
     return coordinatorNode;

@@ -52,6 +52,28 @@ public record ClusterState(
     return new ClusterState(nodes, newServers, links, compressionRatio);
   }
 
+  /** Returns the same nodes, servers and links without any other work. */
+  ClusterState withoutLoad() {
+    Builder idle = builder().setCompressionRatio(compressionRatio);
+    nodes.forEach((name, node) ->
+        idle.addNode(name, node.region(), toIdle(node.load()), node.spoolByteCount()));
+    servers.forEach((_, server) ->
+        idle.addServer(
+            new ServerState(
+                server.site(),
+                server.region(),
+                toIdle(server.load()),
+                server.path().withoutQueue(),
+                server.hasSerialSnapshots())));
+    links.forEach((from, outgoingLinks) ->
+        outgoingLinks.forEach((to, link) -> idle.addLink(from, to, link.withoutQueue())));
+    return idle.build();
+  }
+
+  private static LoadState toIdle(LoadState load) {
+    return LoadState.of(load.coreCount(), load.slotCount(), 1);
+  }
+
   public LinkState getLink(String fromNode, String toNode) {
     return links.getOrDefault(fromNode, Map.of()).getOrDefault(toNode, LinkState.UNMEASURED);
   }

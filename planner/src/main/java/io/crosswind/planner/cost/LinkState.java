@@ -98,6 +98,19 @@ public record LinkState(
         newBytesPerSecond);
   }
 
+  LinkState withoutQueue() {
+    return new LinkState(
+        isUp,
+        roundTripSeconds,
+        bytesPerSecond,
+        initialBytesPerSecond,
+        lossRate,
+        0,
+        logDeviation,
+        isPaced,
+        saturatedBytesPerSecond);
+  }
+
   /** Returns this state with its rates capped at {@code saturatedBytesPerSecond}, if known. */
   public LinkState limitToSaturatedRate() {
     return saturatedBytesPerSecond == 0

@@ -111,6 +111,11 @@ public record QueryError(
         sqlState, message, detail, hint, position, retryAfterMillis, kind, cause, newSource);
   }
 
+  public QueryError withDetail(String newDetail) {
+    return new QueryError(
+        sqlState, message, newDetail, hint, position, retryAfterMillis, kind, cause, source);
+  }
+
   public QueryError withMessage(String newMessage) {
     return new QueryError(
         sqlState, newMessage, detail, hint, position, retryAfterMillis, kind, cause, source);

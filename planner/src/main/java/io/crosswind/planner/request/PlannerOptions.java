@@ -6,8 +6,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Session options that make the planner take plans that it would not choose, for differential
- * tests.
+ * Options that make the planner take plans that it would not choose: for tests, for workarounds and
+ * for retries.
  *
  * @param disabledRewrites names of rewrites to skip; {@code all} leaves the fallback plan
  * @param randomPlanSeed if not 0, every choice between valid plans is random with this seed. A
@@ -51,9 +51,17 @@ public record PlannerOptions(
         disabledRewrites, randomPlanSeed, forceSwitches, assumedConditions, newPassCount);
   }
 
-  /**
-   * Returns whether the plan is not the planner's own choice, so that no model may learn from it.
-   */
+  /** Returns whether the plan ignores the measured costs, as only a test asks. */
+  public boolean isTestPlan() {
+    return randomPlanSeed != 0 || forceSwitches || !assumedConditions.isEmpty();
+  }
+
+  /** Returns whether the models may learn from the plan: passes and the fallback are atypical. */
+  public boolean allowsLearning() {
+    return !isTestPlan() && passCount == 1 && !disabledRewrites.contains(Rewrite.ALL);
+  }
+
+  /** Returns whether the plan is not the planner's own choice. */
   public boolean isPlanForced() {
     return !equals(DEFAULT);
   }

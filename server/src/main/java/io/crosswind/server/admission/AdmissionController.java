@@ -278,12 +278,12 @@ public final class AdmissionController {
   }
 
   /** Charges a query that is already acknowledged, and therefore neither refuses nor queues it. */
-  public Reservation reserveQuery(String user, Plan plan) {
+  public Reservation reserveQuery(String user, Plan plan, boolean isStored) {
     Reservation reservation = countQuery(user);
     reservation.submitDemand(
         plan,
-        /* newIsStored= */ false,
-        Reservation.createDemand(plan, /* isStored= */ false, reservationServices),
+        isStored,
+        Reservation.createDemand(plan, isStored, reservationServices),
         /* mayWait= */ false);
     return reservation;
   }

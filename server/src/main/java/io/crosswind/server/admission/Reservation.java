@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Stage;
+import io.crosswind.server.concurrent.QueryThreads;
 import io.crosswind.server.telemetry.Telemetry;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -84,7 +85,9 @@ public final class Reservation implements AutoCloseable {
       startQuery();
     } else {
       // The thread that frees the capacity holds the monitors of its own query.
-      var _ = added.start.thenRunAsync(this::startQuery, Thread::startVirtualThread);
+      var _ =
+          added.start.thenRun(
+              () -> QueryThreads.startThread(this::startQuery, start::completeExceptionally));
     }
   }
 

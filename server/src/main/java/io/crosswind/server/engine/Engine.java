@@ -14,6 +14,7 @@ import io.crosswind.server.batch.SpoolLease;
 import io.crosswind.server.batch.SpoolScope;
 import io.crosswind.server.batch.Vectors;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.QueryThreads;
 import io.crosswind.server.engine.key.KeyColumn;
 import io.crosswind.server.engine.operator.InputConcatenator;
 import io.crosswind.server.engine.operator.MapOperator;
@@ -129,17 +130,17 @@ public final class Engine implements AutoCloseable {
             new StageFlow(scope, List.of(), outputs));
     PartitionedRows partitions = partitioner.createPartitions(context);
     outputs.addAll(partitions.listSpools());
-    Thread.startVirtualThread(() -> {
-      try (var _ =
-          cancellation.onCancel(
-              () -> runCancellation.cancel(cancellation.findReason().orElseThrow()))) {
-        new SpoolScan(context, List.of(rows.getSpool()), false, List.of(rows))
-            .produceRows(batch -> partitioner.labelRows(batch, partitions::addBatch));
-        context.runTask(rows.getSpool().getRowCount(), partitions::finish);
-      } catch (RuntimeException failure) {
-        failureListener.accept(failure);
-      }
-    });
+    QueryThreads.startThread(
+        () -> {
+          try (var _ =
+              cancellation.onCancel(
+                  () -> runCancellation.cancel(cancellation.findReason().orElseThrow()))) {
+            new SpoolScan(context, List.of(rows.getSpool()), false, List.of(rows))
+                .produceRows(batch -> partitioner.labelRows(batch, partitions::addBatch));
+            context.runTask(rows.getSpool().getRowCount(), partitions::finish);
+          }
+        },
+        failureListener);
     return partitions;
   }
 

@@ -274,7 +274,7 @@ class AdmissionControllerTest {
     recordPlans(plan);
     var preadmission = admission.preadmitQuery("ann", 1);
     for (int index = 0; index < queryCount; index++) {
-      reservations.add(admission.reserveQuery("ann", plan));
+      reservations.add(admission.reserveQuery("ann", plan, /* isStored= */ false));
     }
     nowNanos.addAndGet(Duration.ofMillis(planningMillis).toNanos());
 
@@ -294,7 +294,7 @@ class AdmissionControllerTest {
     var preadmission = admission.preadmitQuery("ann", 1);
     admitTypicalPlans(largePlan, largePlanCount);
     for (int index = 0; index < 60; index++) {
-      reservations.add(admission.reserveQuery("ann", largePlan));
+      reservations.add(admission.reserveQuery("ann", largePlan, /* isStored= */ false));
     }
     nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
 
@@ -324,7 +324,7 @@ class AdmissionControllerTest {
     Plan plan = createPlan(ORDERS, 0.25, 100);
     admitTypicalPlans(plan, 1);
     for (int index = 0; index < 50; index++) {
-      reservations.add(admission.reserveQuery("ann", plan));
+      reservations.add(admission.reserveQuery("ann", plan, /* isStored= */ false));
     }
 
     assertThat(admission.preadmitQuery("ann", 1).findPendingPlan()).isEmpty();
@@ -563,7 +563,7 @@ class AdmissionControllerTest {
         IDLE.withStorageAndForecast(new StorageState(0, 1, 0, disk), LoadForecast.CONSTANT),
         LinkState.of(0.002, 1e9));
     for (int index = 0; index < runningCount; index++) {
-      reservations.add(admission.reserveQuery("ann", plan));
+      reservations.add(admission.reserveQuery("ann", plan, /* isStored= */ false));
     }
     telemetry.reservedStages.clear();
     assertThat(findRefusal("ann", plan) == null).isEqualTo(isAdmitted);
@@ -654,7 +654,7 @@ class AdmissionControllerTest {
   void releasesEachChargeOnce() {
     Plan first = createPlan(ORDERS, 1, 1e6);
     Plan second = createPlan(CRM, 1, 1e6);
-    Reservation reservation = admission.reserveQuery("ann", first);
+    Reservation reservation = admission.reserveQuery("ann", first, /* isStored= */ false);
     reservation.updatePlan(second);
     assertThat(telemetry.reservedStages).isEqualTo(second.stages());
     reservation.releaseStage(second.stages().getFirst().id());

@@ -54,6 +54,21 @@ class CachedResultTest {
   }
 
   @Test
+  void cachesResultsWhileEqualQueriesAreNotShared() throws Exception {
+    String sql = "SELECT name FROM customers WHERE id = 1";
+    try (TestCluster unshared =
+            TestCluster.startWithConfig(config -> config + TestCluster.NO_SHARING_SECTION);
+        Connection connection = unshared.connect(0, "root");
+        Statement statement = connection.createStatement()) {
+      statement.execute(SET_HOUR_SQL);
+      assertThat(TestCluster.queryRows(connection, sql)).containsExactly("customer 1");
+      unshared.getSource().executeScript("crm", "UPDATE customers SET name = 'new' WHERE id = 1");
+
+      assertThat(TestCluster.queryRows(connection, sql)).containsExactly("customer 1");
+    }
+  }
+
+  @Test
   void hitHasItsOwnIdAndReportsTheOriginalSnapshots() throws Exception {
     String sql =
         "SELECT c.name, count(*) FROM customers c JOIN orders o ON o.customer_id = c.id WHERE c.id = 2 GROUP BY 1";

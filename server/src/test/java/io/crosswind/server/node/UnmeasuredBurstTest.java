@@ -8,15 +8,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Submits joins with large outputs to a new node, while a lock keeps any of them from ending. */
 class UnmeasuredBurstTest {
   private static final String SQL =
       "SELECT count(DISTINCT o.id * 100 + c.id) FROM orders o, customers c";
 
-  @Test
-  void defersAdmissionUntilAnEarlierQueryEnds() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"{}", "{\"crosswind.disabled_rewrites\": \"key_forwarding\"}"})
+  void defersAdmissionUntilAnEarlierQueryEnds(String settings) throws Exception {
+    String body = "{\"sql\": \"%s\", \"settings\": %s}".formatted(SQL, settings);
     int maxQueryCount = 2 * Math.max(2, Runtime.getRuntime().availableProcessors());
     try (TestCluster cluster =
             TestCluster.startWithConfig(text ->
@@ -29,7 +32,9 @@ class UnmeasuredBurstTest {
         locker.executeScript("BEGIN; LOCK customers");
         while (true) {
           submission =
-              CompletableFuture.supplyAsync(() -> client.postSql(SQL), Thread::startVirtualThread);
+              CompletableFuture.supplyAsync(
+                  () -> client.sendRequest("POST", "/v1/queries", body),
+                  Thread::startVirtualThread);
           if (!submission
               .thenApply(_ -> true)
               .completeOnTimeout(false, 3, TimeUnit.SECONDS)

@@ -1,8 +1,10 @@
 package io.crosswind.server.engine.operator;
 
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolLease;
+import io.crosswind.server.concurrent.QueryThreads;
 import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.engine.runtime.RowSource;
 import io.crosswind.server.engine.runtime.SpoolScan;
@@ -61,7 +63,9 @@ public final class InputConcatenator implements RowSource {
       var hasProgressed = new AtomicBoolean();
       var partEnd = new CompletableFuture<Boolean>();
       if (!laterLeases.isEmpty()) {
-        Thread.startVirtualThread(() -> releaseOnStall(laterLeases, hasProgressed, partEnd));
+        QueryThreads.startThread(
+            () -> releaseOnStall(laterLeases, hasProgressed, partEnd),
+            failure -> context.getCancellation().cancel(QueryError.fromThrowable(failure)));
       }
       try {
         new SpoolScan(context, part.spools(), part.spools().size() == 1, part.leases())

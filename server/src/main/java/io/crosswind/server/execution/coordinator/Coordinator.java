@@ -130,8 +130,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
   public QueryReport submitQuery(QueryRequest request, @Nullable String idempotencyKey) {
     services.resultStore().checkFreeSpace();
     Submission submission = submit(request, true, idempotencyKey, new CancellationToken());
-    Thread.startVirtualThread(
-        () -> StoredQuery.storeResult(submission.attempt(), submission.save(), services));
+    StoredQuery.startDelivery(submission.attempt(), submission.save(), services);
     return awaitSave(submission, new CancellationToken()).report();
   }
 
@@ -287,7 +286,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
       QueryRequest request, Instant now, boolean isStored, CancellationToken cancellation) {
     long shape = hashShape(request);
     PartitionSelection selection = PartitionSelection.create(request);
-    boolean mayDefer = !request.options().isPlanForced();
+    boolean mayDefer = request.options().allowsLearning();
     SlowStart.Permit permit = null;
     try (var preadmission = preadmitQuery(request, selection.extendShape(shape), cancellation)) {
       if (mayDefer && preadmission.isAdmitted()) {
@@ -541,7 +540,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
               if (report.state() == QueryState.SUCCEEDED
                   && report.actualMs() != null
                   && !attempt.hasClientPaused()
-                  && !member.getRequest().options().isPlanForced()) {
+                  && member.getRequest().options().allowsLearning()) {
                 services
                     .telemetry()
                     .recordQuery(estimate, report.actualMs() / 1e3 + member.getEarlyStartSeconds());
@@ -572,7 +571,7 @@ public final class Coordinator implements QueryService, AutoCloseable {
     }
     try {
       attempt.start();
-    } catch (RuntimeException failure) {
+    } catch (RuntimeException | Error failure) {
       attempt.fail(QueryError.fromThrowable(failure));
     }
     return attempt;

@@ -1,7 +1,9 @@
 package io.crosswind.server.execution.coordinator;
 
+import io.crosswind.planner.cost.ClusterCostModel;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.request.PlannerOptions;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.rules.Normalizer;
@@ -54,15 +56,22 @@ final class DataErrorRetry {
 
   /**
    * Returns a plan that evaluates nothing fallible early, and after that one the fallback plan if
-   * it is quick.
+   * it is quick without load, so that load does not decide between an answer and an error.
    */
   static Optional<PlannedQuery> planConservatively(
-      QueryRequest request, Function<QueryRequest, PlannedQuery> planner) {
+      QueryRequest request,
+      ClusterCostModel costModel,
+      Function<QueryRequest, PlannedQuery> planner) {
     if (!request.options().disabledRewrites().containsAll(EARLY_EVALUATIONS)) {
       return Optional.of(planner.apply(disableRewrites(request, EARLY_EVALUATIONS)));
     }
     return Optional.of(planner.apply(disableRewrites(request, Set.of(ALL_REWRITES))))
-        .filter(fallback -> fallback.prediction().seconds() <= MAX_FALLBACK_SECONDS);
+        .filter(fallback ->
+            costModel
+                    .withoutLoad()
+                    .predictPlan(fallback.plan(), ExecutionProgress.NOT_STARTED)
+                    .seconds()
+                <= MAX_FALLBACK_SECONDS);
   }
 
   static QueryRequest disableRewrites(QueryRequest request, Set<String> rewrites) {

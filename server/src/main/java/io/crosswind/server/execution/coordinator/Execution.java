@@ -1,6 +1,7 @@
 package io.crosswind.server.execution.coordinator;
 
 import io.crosswind.planner.adaptive.PlanSwitch;
+import io.crosswind.planner.adaptive.SwitchKind;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -9,6 +10,7 @@ import io.crosswind.planner.plan.Site;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.balancing.RebindOffer;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.QueryThreads;
 import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.execution.coordinator.PlanState.Change;
 import io.crosswind.server.execution.stream.StreamStatus;
@@ -23,6 +25,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,10 +61,16 @@ final class Execution {
   private final HedgeRace hedgeRace;
   private final RouteChanges routeChanges;
   private final PassMonitor passMonitor;
+  private final StallDetector stallDetector;
+  private final CancellationToken retryCancellation = new CancellationToken();
   private volatile CancellationToken cancellation = new CancellationToken();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private final CompletableFuture<Boolean> planCompletion = new CompletableFuture<>();
   private boolean isStopped;
+
+  /** While true, the reports' thread reads the graph and the pins without this object's lock. */
+  private boolean isPlanningRetry;
+
   private long stopNanos;
   private Map<Site, SnapshotReport> finalSnapshots = Map.of();
 
@@ -97,19 +106,22 @@ final class Execution {
     hedgeRace = new HedgeRace(query.planSpace(), graph, runningPlan, services);
     routeChanges = new RouteChanges(runningPlan, services.telemetry());
     passMonitor = new PassMonitor(query, services);
+    stallDetector = new StallDetector(graph, System.nanoTime());
     lateBinder = new LateBinder(graph, services.telemetry());
     reviewer = new PlanReviewer(query, graph, runningPlan, hedgeRace, services);
     recovery = new FailureRecovery(query, graph, runningPlan, dispatcher, retryBudget, services);
   }
 
   synchronized void start(AdoptableStages adoptable, int takeoverCount) {
-    ReportRouter.Mailbox mailbox = reportRouter.openMailbox(id, this::applyOffer);
+    ReportRouter.Mailbox mailbox =
+        reportRouter.openMailbox(
+            id, offer -> QueryThreads.startThread(() -> applyOffer(offer), this::handleThrowable));
     try {
       reviewer.expectRemainder(query.prediction());
       runningPlan.startPlan(query.prediction(), adoptable, takeoverCount);
     } finally {
       // Started last, so that it does not spin on this object's lock.
-      Thread.startVirtualThread(() -> processReports(mailbox));
+      QueryThreads.startThread(() -> processReports(mailbox), this::handleThrowable);
     }
     services.hedgeBudget().recordPlan(query.plan());
   }
@@ -131,13 +143,19 @@ final class Execution {
   /** See {@link RunningPlan#pinStreams}. */
   synchronized boolean pinStreams(
       ResultView view, List<Integer> indexes, CancellationToken readerCancellation) {
+    waitWhile(() -> isPlanningRetry, readerCancellation);
     readerCancellation.throwIfCancelled();
     return runningPlan.pinStreams(view, indexes);
   }
 
   /** Blocks while a failure awaits its retry, which is possible only until a row has left. */
   synchronized void awaitRecovery(CancellationToken readerCancellation) {
-    while (recovery.hasPendingFailure() && !isStopped && !readerCancellation.isCancelled()) {
+    waitWhile(recovery::hasPendingFailure, readerCancellation);
+  }
+
+  private synchronized void waitWhile(
+      BooleanSupplier condition, CancellationToken readerCancellation) {
+    while (condition.getAsBoolean() && !isStopped && !readerCancellation.isCancelled()) {
       try {
         wait(TICK.toMillis());
       } catch (InterruptedException _) {
@@ -202,6 +220,7 @@ final class Execution {
     if (isStored) {
       reportRouter.abandonExecution(id);
       isStopped = true;
+      retryCancellation.cancel(QueryAttempt.CANCELLED);
     }
   }
 
@@ -249,7 +268,8 @@ final class Execution {
   void recordWork(boolean isRequired) {
     Runnable learning;
     synchronized (this) {
-      learning = reviewer.prepareLearning(isRequired);
+      // A cancelled search may still be using the plan space.
+      learning = isPlanningRetry ? () -> {} : reviewer.prepareLearning(isRequired);
     }
     learning.run();
   }
@@ -273,6 +293,7 @@ final class Execution {
     if (!isStopped) {
       isStopped = true;
       stopNanos = System.nanoTime();
+      retryCancellation.cancel(QueryAttempt.CANCELLED);
       hedgeRace.cancel();
       finalSnapshots = services.worker().getSnapshots(id);
       dispatcher.releaseWorkers();
@@ -282,36 +303,89 @@ final class Execution {
   private void processReports(ReportRouter.Mailbox mailbox) {
     try {
       while (!termination.isDone()) {
-        processSafePoint(mailbox.takeReports());
+        processSafePoint(mailbox.takeReports()).ifPresent(this::runRetry);
       }
-    } catch (RuntimeException | StackOverflowError failure) {
-      LOGGER.error("the coordinator of query {} failed", queryId, failure);
-      fail(QueryError.fromThrowable(failure));
     } finally {
       reportRouter.closeMailbox(id);
     }
   }
 
-  private synchronized void processSafePoint(List<ReportRouter.ReceivedReport> reports) {
+  private void handleThrowable(Throwable failure) {
+    if (!(failure instanceof QueryException)) {
+      LOGGER.error("the coordinator of query {} failed", queryId, failure);
+    }
+    fail(QueryError.fromThrowable(failure));
+  }
+
+  /** Holds no lock during the search, so that cancellations and reports do not wait for it. */
+  private void runRetry(SwitchKind kind) {
+    PlanSwitch retry;
+    try {
+      retry = recovery.planRetry(kind, retryCancellation);
+    } catch (QueryException noPlan) {
+      endRetry(() -> recovery.handlePlanningError(noPlan.getError()));
+      return;
+    }
+    endRetry(() -> {
+      recovery.finishRetry(retry.plan());
+      switchPlan(retry);
+    });
+  }
+
+  private synchronized void endRetry(Runnable action) {
+    if (isStopped) {
+      return;
+    }
+    isPlanningRetry = false;
+    notifyAll();
+    try {
+      action.run();
+    } catch (QueryException failure) {
+      fail(failure.getError());
+    }
+  }
+
+  /** Returns the kind of the retry to plan, if one has started. */
+  private synchronized Optional<SwitchKind> processSafePoint(
+      List<ReportRouter.ReceivedReport> reports) {
     try {
       reports.forEach(this::applyReport);
       if (!isStopped) {
+        recovery.checkWorkers();
+        if (allowsChange(Change.NODE_REPLACEMENT)) {
+          recovery.replaceSuspectedWorkers();
+        }
+        if (recovery.hasPendingFailure()) {
+          return tryStartRetry();
+        }
         findSwitch().ifPresent(this::switchPlan);
-        if (!reports.isEmpty() && !recovery.hasPendingFailure()) {
+        if (!reports.isEmpty()) {
           runningPlan.releaseHeldStages();
         }
-        if (!recovery.hasPendingFailure()) {
-          runningPlan.cancelUnneededStages();
-          if (!reports.isEmpty() && graph.isPlanReported()) {
-            planCompletion.complete(true);
-          }
+        runningPlan.cancelUnneededStages();
+        if (!reports.isEmpty() && graph.isPlanReported()) {
+          planCompletion.complete(true);
         }
+        checkStall();
       } else if (graph.isPlanReported()
           || System.nanoTime() - stopNanos > getReportTimeoutNanos()) {
         termination.complete(null);
       }
     } catch (QueryException failure) {
       fail(failure.getError());
+    }
+    return Optional.empty();
+  }
+
+  /** Where a node releases rows, its stages may be paused for a slow client or link. */
+  private void checkStall() {
+    if (stallDetector.checkStall(
+        System.nanoTime(), () -> dispatcher.hasCurrentReports() && !recovery.hasReleasedRows())) {
+      LOGGER
+          .atError()
+          .addKeyValue("query_id", queryId)
+          .log("the execution has stalled:\n{}", graph.formatPlan());
+      throw new QueryException(StallDetector.STALLED);
     }
   }
 
@@ -324,8 +398,8 @@ final class Execution {
           .findSwitch(runningPlan.getPlan(), offer)
           .filter(this::avoidsLostNodes)
           .ifPresent(this::switchPlan);
-    } catch (RuntimeException failure) {
-      fail(QueryError.fromThrowable(failure));
+    } catch (QueryException failure) {
+      fail(failure.getError());
     }
   }
 
@@ -337,6 +411,9 @@ final class Execution {
     if (report.version() != WorkerReport.LOST_VERSION) {
       applyStatuses(
           report, dispatcher.recordReport(received.node(), report, received.receivedNanos()));
+    }
+    if (report.hasStartingStage()) {
+      stallDetector.recordActivity();
     }
     if (!isStopped) {
       recovery.inspectReport(received.node(), report);
@@ -362,21 +439,20 @@ final class Execution {
     }
   }
 
+  private Optional<SwitchKind> tryStartRetry() {
+    hedgeRace.cancel();
+    if (isStored && runningPlan.hasFixedShape()) {
+      runningPlan.unpinStreams();
+      CancellationToken readerCancellation = cancellation;
+      cancellation = new CancellationToken();
+      readerCancellation.cancel(RESULT_DISCARDED);
+    }
+    Optional<SwitchKind> kind = recovery.tryStartRetry();
+    isPlanningRetry = kind.isPresent();
+    return kind;
+  }
+
   private Optional<PlanSwitch> findSwitch() {
-    recovery.checkWorkers();
-    if (allowsChange(Change.NODE_REPLACEMENT)) {
-      recovery.replaceSuspectedWorkers();
-    }
-    if (recovery.hasPendingFailure()) {
-      hedgeRace.cancel();
-      if (isStored && runningPlan.hasFixedShape()) {
-        runningPlan.unpinStreams();
-        CancellationToken readerCancellation = cancellation;
-        cancellation = new CancellationToken();
-        readerCancellation.cancel(RESULT_DISCARDED);
-      }
-      return recovery.planRetry();
-    }
     if (allowsChange(Change.PASS_CORRECTION)) {
       passMonitor.checkProgress(runningPlan.getPlan(), graph);
     }
@@ -405,6 +481,7 @@ final class Execution {
   }
 
   private void switchPlan(PlanSwitch planSwitch) {
+    stallDetector.recordActivity();
     reviewer.expectRemainder(planSwitch.prediction());
     runningPlan.switchPlan(planSwitch);
     LOGGER.atInfo().addKeyValue("query_id", queryId).log("plan switched: {}", planSwitch.reason());

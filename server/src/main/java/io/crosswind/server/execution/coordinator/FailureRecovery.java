@@ -11,12 +11,14 @@ import io.crosswind.planner.plan.ExecutionProgress;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.execution.worker.WorkerReport;
 import io.crosswind.server.query.AnalyzedQuery;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -58,6 +60,10 @@ final class FailureRecovery {
 
   private boolean hasMissedReleasedRows;
   private @Nullable QueryError unrecoveredError;
+
+  /** Why the last retry of the pending failure has found no plan. */
+  private @Nullable QueryError planningError;
+
   private @Nullable String changedSource;
 
   FailureRecovery(
@@ -98,6 +104,9 @@ final class FailureRecovery {
 
   /** Handles the failures that {@code report}, which has been applied to the graph, contains. */
   void inspectReport(String node, WorkerReport report) {
+    if (report.failure() != null) {
+      throw new QueryException(report.failure());
+    }
     if (report.releasesRows()) {
       releasingNodes.add(node);
     }
@@ -128,27 +137,26 @@ final class FailureRecovery {
         if (graph.isNodeNeeded(node)) {
           replacementCount++;
           handleNodeLoss(node, "has missed its heartbeats");
+          dispatcher.markOnlySuspected(node);
         }
       }
     }
   }
 
   /**
-   * Plans again with the surviving stages. Returns empty if the current plan can finish, or if no
-   * plan is possible yet.
+   * Discards what the failure has lost, and returns the kind of the switch that {@link #planRetry}
+   * must find. Returns empty if the current plan can finish, or during the backoff.
    */
-  Optional<PlanSwitch> planRetry() {
-    QueryError error = unrecoveredError;
-    if (error == null) {
+  Optional<SwitchKind> tryStartRetry() {
+    if (unrecoveredError == null) {
       return Optional.empty();
     }
     boolean hasFailedGuard = !failedGuardIds.isEmpty();
     // The planner limits how often a guard can fail, so that needs no retry budget.
     if (runningPlan.hasLostPinnedStage()
         || (hasFailedGuard ? runningPlan.hasFixedShape() : retryBudget.isExhausted())) {
-      throw new QueryException(error);
+      throw createFailure();
     }
-    SwitchKind kind = hasFailedGuard ? SwitchKind.PLAN : SwitchKind.RECOVERY;
     if (!hasFailedGuard && !retryBudget.tryStartRetry()) {
       return Optional.empty();
     }
@@ -160,36 +168,61 @@ final class FailureRecovery {
     hasMissedReleasedRows = false;
     hasLostNode = false;
     failedGuardIds.clear();
+    return Optional.of(hasFailedGuard ? SwitchKind.PLAN : SwitchKind.RECOVERY);
+  }
+
+  /**
+   * Plans again with the surviving stages, and may queue for that. It changes no state, so it needs
+   * no lock as long as the graph and the pins stay as they are.
+   */
+  PlanSwitch planRetry(SwitchKind kind, CancellationToken cancellation) {
     CostModel costModel = services.telemetry().getCostModel();
     ExecutionProgress progress = graph.getProgress(System.nanoTime());
-    Plan newPlan;
-    try {
-      newPlan =
-          runningPlan.hasFixedShape()
-              ? moveFailedSites(costModel, progress)
-              : PlanningGate.runSearch(
-                  query.request().origin(),
-                  services.config().get().limits(),
-                  () -> query.planSpace().choosePlan(costModel, progress, query.random()));
-    } catch (QueryException noPlan) {
-      if (noPlan.getError().sqlState().equals(SqlState.QUERY_CANCELED)) {
-        throw noPlan;
-      }
-      unrecoveredError = noPlan.getError().withKind(QueryError.Kind.TRANSIENT);
-      return Optional.empty();
-    }
+    Plan newPlan =
+        runningPlan.hasFixedShape()
+            ? moveFailedSites(costModel, progress)
+            : PlanningGate.runSearch(
+                query.request().origin(),
+                services.config().get().limits(),
+                cancellation,
+                () -> query.planSpace().choosePlan(costModel, progress, query.random()));
+    return new PlanSwitch(
+        kind,
+        newPlan,
+        costModel.predictPlan(newPlan, progress),
+        "retry after: " + Objects.requireNonNull(unrecoveredError).message(),
+        0);
+  }
+
+  /** Ends the pending failure, or throws it if {@code newPlan} would change rows that have left. */
+  void finishRetry(Plan newPlan) {
+    planningError = null;
     if (runningPlan.hasFixedShape()
         && (runningPlan.hasLostPinnedStage() || !runningPlan.allowsMove(newPlan))) {
-      throw new QueryException(error);
+      throw createFailure();
     }
     unrecoveredError = null;
-    return Optional.of(
-        new PlanSwitch(
-            kind,
-            newPlan,
-            costModel.predictPlan(newPlan, progress),
-            "retry after: " + error.message(),
-            0));
+  }
+
+  /** Throws unless a later retry may find a plan. */
+  void handlePlanningError(QueryError error) {
+    if (!RetryBudget.isRetriable(error)) {
+      throw new QueryException(addPendingFailure(error));
+    }
+    planningError = error.withKind(QueryError.Kind.TRANSIENT);
+  }
+
+  private QueryException createFailure() {
+    return new QueryException(
+        planningError == null
+            ? Objects.requireNonNull(unrecoveredError)
+            : addPendingFailure(planningError));
+  }
+
+  private QueryError addPendingFailure(QueryError error) {
+    return error.withDetail(
+        "The query was being planned again after this failure: "
+            + Objects.requireNonNull(unrecoveredError).message());
   }
 
   /** Returns the current plan, with usable servers and nodes in place of those that have failed. */

@@ -98,7 +98,7 @@ final class PlanReviewer {
               .measureWork(plan, services.telemetry().getCostModel(), progress, () -> 0)
               .forEach(PlannedQuery.getPrivateWorkModel(query.request(), services)::recordSample);
         }
-        if (options.isPlanForced()) {
+        if (!options.allowsLearning()) {
           return;
         }
         Supplier<Optional<List<WorkModel.Sample>>> measurement =
@@ -207,7 +207,7 @@ final class PlanReviewer {
       return Optional.empty();
     } catch (RuntimeException failure) {
       // A race that has begun may be half dispatched, and a forced plan is there to show defects.
-      if (hedgeRace.isRunning() || query.request().options().isPlanForced()) {
+      if (hedgeRace.isRunning() || query.request().options().isTestPlan()) {
         throw failure;
       }
       LOGGER.error("the search for another plan failed; the query keeps its plan", failure);

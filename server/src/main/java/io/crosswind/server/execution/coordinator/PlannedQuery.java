@@ -68,9 +68,19 @@ record PlannedQuery(
 
   /** Plans a query against the conditions now. {@code now} is the time of its submission. */
   static PlannedQuery planQuery(QueryRequest request, Instant now, CoordinatorServices services) {
+    return planAcknowledgedQuery(request, now, services, new CancellationToken());
+  }
+
+  /** Plans a query that has an ID, and is therefore not refused under overload. */
+  static PlannedQuery planAcknowledgedQuery(
+      QueryRequest request,
+      Instant now,
+      CoordinatorServices services,
+      CancellationToken cancellation) {
     return PlanningGate.runSearch(
         request.origin(),
         services.config().get().limits(),
+        cancellation,
         () -> planExpectedPasses(request, now, services));
   }
 
@@ -101,10 +111,15 @@ record PlannedQuery(
 
   /** Plans a query in {@code passCount} passes, or in one if an input cannot be read again. */
   static PlannedQuery planCorrectedPasses(
-      QueryRequest request, int passCount, Instant now, CoordinatorServices services) {
+      QueryRequest request,
+      int passCount,
+      Instant now,
+      CoordinatorServices services,
+      CancellationToken cancellation) {
     return PlanningGate.runSearch(
         request.origin(),
         services.config().get().limits(),
+        cancellation,
         () ->
             tryPlanPasses(request, passCount, now, services)
                 .orElseGet(() -> createPlan(setPassCount(request, 1), now, services)));

@@ -102,12 +102,13 @@ final class PlanningGate {
   /**
    * Runs the search of a retry or takeover. An acknowledged query is not refused under overload.
    */
-  static <T> T runSearch(ClientQuery request, LimitsConfig limits, Supplier<T> search) {
+  static <T> T runSearch(
+      ClientQuery request,
+      LimitsConfig limits,
+      CancellationToken cancellation,
+      Supplier<T> search) {
     return runSearch(
-        request,
-        Math.max(limits.maxQueueMs(), ACKNOWLEDGED_QUEUE_MILLIS),
-        new CancellationToken(),
-        search);
+        request, Math.max(limits.maxQueueMs(), ACKNOWLEDGED_QUEUE_MILLIS), cancellation, search);
   }
 
   /**

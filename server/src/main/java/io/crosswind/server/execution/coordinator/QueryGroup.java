@@ -240,12 +240,16 @@ final class QueryGroup {
                   false,
                   Duration.ofNanos(delayNanos)));
     }
-    if (start.isDone()) {
+    if (start.state() == Future.State.SUCCESS) {
       startExecution(context, retryBudget);
     } else {
       var _ =
-          start.thenRunAsync(
-              () -> startExecution(context, retryBudget), Thread::startVirtualThread);
+          start
+              .thenRunAsync(() -> startExecution(context, retryBudget), Thread::startVirtualThread)
+              .exceptionally(failure -> {
+                run.completeExceptionally(failure);
+                return null;
+              });
     }
   }
 
@@ -411,7 +415,7 @@ final class QueryGroup {
               isShareable ? readerCount : 1,
               startNanos,
               context.user()));
-    } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
+    } catch (RuntimeException | Error failure) {
       if (execution != null) {
         execution.fail(QueryError.fromThrowable(failure));
       }

@@ -154,7 +154,7 @@ final class QueryGroups {
 
   private Optional<GroupKey> createKey(
       QueryRequest request, Instant submissionTime, int takeoverCount) {
-    if (!isSharingEnabled()) {
+    if (!isSharingEnabled() && request.submitter().maxStalenessMillis() == 0) {
       return Optional.empty();
     }
     try {
@@ -170,7 +170,9 @@ final class QueryGroups {
       Optional<GroupKey> key, QueryRequest request, boolean requiresWork) {
     try {
       if (key.isPresent()) {
-        return addMember(key.get(), request, requiresWork);
+        return isSharingEnabled()
+            ? addMember(key.get(), request, requiresWork)
+            : createGroup(key.get(), request, List.of()).getFirstMember();
       }
     } catch (StackOverflowError _) {
       // The algebra nests too deeply to be compared, so the query runs alone.
@@ -187,20 +189,24 @@ final class QueryGroups {
         return member.get();
       }
     }
-    var group =
-        new QueryGroup(
-            request,
-            List.copyOf(groups),
-            (batches, snapshots, currentNanos) ->
-                cache.addEntry(key.sharingKey(), request, batches, snapshots, currentNanos),
-            services,
-            reportRouter);
+    QueryGroup group = createGroup(key, request, List.copyOf(groups));
     groups.add(group);
     var _ =
         group
             .getCompletion()
             .thenRunAsync(() -> removeGroup(groups, group), Thread::startVirtualThread);
     return group.getFirstMember();
+  }
+
+  private QueryGroup createGroup(
+      GroupKey key, QueryRequest request, List<QueryGroup> predecessors) {
+    return new QueryGroup(
+        request,
+        predecessors,
+        (batches, snapshots, currentNanos) ->
+            cache.addEntry(key.sharingKey(), request, batches, snapshots, currentNanos),
+        services,
+        reportRouter);
   }
 
   private synchronized void removeGroup(List<QueryGroup> groups, QueryGroup group) {

@@ -11,6 +11,7 @@ import io.crosswind.planner.plan.Stage;
 import io.crosswind.planner.request.PlannerOptions;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.cluster.querylog.SavedQuery;
+import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.query.ClientQuery;
 import io.crosswind.server.query.QueryContext;
 import io.crosswind.server.query.QueryReport;
@@ -96,10 +97,10 @@ final class QueryTakeover {
           attemptStarter.startAttempt(
               report,
               query,
-              services.admission().reserveQuery(report.user(), query.plan()),
+              services.admission().reserveQuery(report.user(), query.plan(), /* isStored= */ true),
               adoptable);
-      StoredQuery.storeResult(attempt, CompletableFuture.completedFuture(saved), services);
-    } catch (RuntimeException failure) {
+      StoredQuery.startDelivery(attempt, CompletableFuture.completedFuture(saved), services);
+    } catch (RuntimeException | Error failure) {
       QueryError error = QueryError.fromThrowable(failure);
       if (!QueryHandover.tryHandOver(report, error, services)) {
         offers.rejectUnusedOffers(List.of());
@@ -111,8 +112,13 @@ final class QueryTakeover {
   /** Names and column types may resolve differently before every source has been imported. */
   private void awaitCatalog(SavedQuery saved, long receivedNanos) {
     long startNanos = System.nanoTime();
-    while (!services.catalogService().isLoaded()
-        && System.nanoTime() - startNanos < CATALOG_TIMEOUT.toNanos()) {
+    while (!services.catalogService().isLoaded()) {
+      if (System.nanoTime() - startNanos >= CATALOG_TIMEOUT.toNanos()) {
+        throw new QueryException(
+            SqlState.CANNOT_CONNECT_NOW,
+            "the node that took over the query has not imported the schemas of the sources within %d s"
+                .formatted(CATALOG_TIMEOUT.toSeconds()));
+      }
       checkTimeout(saved, receivedNanos);
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
     }
@@ -160,6 +166,7 @@ final class QueryTakeover {
         PlanningGate.runSearch(
             query.request().origin(),
             services.config().get().limits(),
+            new CancellationToken(),
             () -> {
               CostModel costModel = services.telemetry().getCostModel();
               Plan plan = query.planSpace().choosePlan(costModel, progress, query.random());

@@ -70,9 +70,10 @@ final class ReportRouter {
         RebindOffer.class,
         (_, offer) ->
             Optional.ofNullable(offerHandlers.get(resolveAlias(offer.executionId())))
-                .ifPresent(handler -> Thread.startVirtualThread(() -> handler.accept(offer))));
+                .ifPresent(handler -> handler.accept(offer)));
   }
 
+  /** {@code offerHandler} must not block. */
   Mailbox openMailbox(long executionId, Consumer<RebindOffer> offerHandler) {
     offerHandlers.put(executionId, offerHandler);
     var mailbox = new Mailbox();

@@ -86,16 +86,19 @@ final class RetryBudget {
       try {
         return planner.get();
       } catch (QueryException failure) {
-        QueryError error = failure.getError();
-        boolean isConnectionFailure =
-            error.sqlState().startsWith("08")
-                || error.sqlState().equals(SqlState.CANNOT_CONNECT_NOW)
-                || error.kind() == QueryError.Kind.TRANSIENT;
-        if (!isConnectionFailure || isExhausted()) {
+        if (!isRetriable(failure.getError()) || isExhausted()) {
           throw failure;
         }
       }
     }
+  }
+
+  /** Returns whether planning that has failed with {@code error} may succeed later. */
+  static boolean isRetriable(QueryError error) {
+    return error.sqlState().startsWith("08")
+        || error.sqlState().equals(SqlState.CANNOT_CONNECT_NOW)
+        || error.kind() == QueryError.Kind.TRANSIENT
+        || error.retryAfterMillis() > 0;
   }
 
   /** Returns whether the backoff since the last retry has passed, and if so counts a retry. */

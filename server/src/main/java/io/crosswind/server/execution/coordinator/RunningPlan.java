@@ -213,7 +213,7 @@ final class RunningPlan {
           entry.getAssumptions(request.query().catalog()).types());
     }
     if (!dispatcher.dispatchPlan(
-        graph, request.query().catalog(), request.options().isPlanForced())) {
+        graph, request.query().catalog(), request.options().allowsLearning())) {
       throw new QueryException(
           QueryError.of(
                   SqlState.CONNECTION_FAILURE,

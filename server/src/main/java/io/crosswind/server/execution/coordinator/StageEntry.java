@@ -207,10 +207,10 @@ final class StageEntry {
   }
 
   Assignment.StageTask toTask(
-      Catalog catalog, Map<String, List<PartitionProof>> proofsBySource, boolean isPlanForced) {
+      Catalog catalog, Map<String, List<PartitionProof>> proofsBySource, boolean allowsLearning) {
     return new Assignment.StageTask(
         number,
-        isPlanForced ? stage.withWork(stage.work().withoutLearning()) : stage,
+        allowsLearning ? stage : stage.withWork(stage.work().withoutLearning()),
         inputs.stream().map(input -> input.stream().map(stream -> stream.id).toList()).toList(),
         listTableVersions(stage, catalog),
         listProducers().stream().map(producer -> producer.number).toList(),

@@ -280,6 +280,41 @@ final class StageGraph {
                         && stream.targetNode.equals(targetNode)));
   }
 
+  /**
+   * Returns whether the result is incomplete, although no stage that it needs is running or queued,
+   * and no finished stage has rows to transfer.
+   */
+  boolean isIdle() {
+    List<StageEntry> neededStages = List.copyOf(findNeededStages(resultStreams, planEntries));
+    return !resultStreams.stream().allMatch(StreamEntry::isComplete)
+        && neededStages.stream()
+            .map(entry -> entry.getReportedProgress().state())
+            .noneMatch(state -> state == State.RUNNING || state == State.QUEUED)
+        && listNeededStreams(resultStreams, neededStages).stream()
+            .noneMatch(stream -> stream.producer.isFinished() && !stream.isComplete());
+  }
+
+  /** Returns a line for each stage of the current plan, without SQL text or values. */
+  String formatPlan() {
+    return planEntries.stream()
+        .map(entry ->
+            "stage %d at %s: %s, %s, %d rows, live=%b, cancelled=%b, inputs %s"
+                .formatted(
+                    entry.number,
+                    entry.stage.site(),
+                    entry.stage.operation().getClass().getSimpleName(),
+                    entry.getReportedProgress().state(),
+                    entry.getReportedProgress().rowCount(),
+                    isLive(entry),
+                    entry.isCancelled(),
+                    entry.inputs.stream()
+                        .flatMap(List::stream)
+                        .map(stream ->
+                            stream.producer.number + (stream.isComplete() ? " complete" : " open"))
+                        .toList()))
+        .collect(Collectors.joining("\n"));
+  }
+
   /** Returns whether every stage of the current plan is still live. */
   boolean isPlanIntact() {
     return planEntries.stream().allMatch(this::isLive);

@@ -7,6 +7,7 @@ import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchCodec;
 import io.crosswind.server.batch.BatchSource;
 import io.crosswind.server.cluster.querylog.SavedQuery;
+import io.crosswind.server.concurrent.QueryThreads;
 import io.crosswind.server.query.QueryReport;
 import io.crosswind.server.query.ResultPage;
 import io.crosswind.server.results.ResultStore;
@@ -32,32 +33,42 @@ final class StoredQuery {
 
   private StoredQuery() {}
 
-  /** Blocks until the attempt has an outcome. {@code save} is the query's entry into the log. */
-  static void storeResult(
+  /** Starts the thread that ends the attempt. {@code save} is the query's entry into the log. */
+  static void startDelivery(
       QueryAttempt attempt, CompletableFuture<?> save, CoordinatorServices services) {
-    try {
-      if (QueryHandover.tryForcedHandover(attempt, services)) {
+    QueryThreads.startThread(
+        () -> storeResult(attempt, save, services),
+        failure -> handleFailure(attempt, save, QueryError.fromThrowable(failure), services));
+  }
+
+  private static void storeResult(
+      QueryAttempt attempt, CompletableFuture<?> save, CoordinatorServices services) {
+    if (QueryHandover.tryForcedHandover(attempt, services)) {
+      return;
+    }
+    while (true) {
+      try {
+        deliverResult(attempt, save, services.resultStore());
         return;
+      } catch (QueryException failure) {
+        attempt.restartExecution(failure);
       }
-      while (true) {
-        try {
-          deliverResult(attempt, save, services.resultStore());
-          return;
-        } catch (QueryException failure) {
-          attempt.restartExecution(failure);
-        }
-      }
-    } catch (RuntimeException | OutOfMemoryError failure) {
-      QueryError error = QueryError.fromThrowable(failure);
-      // A save that timed out may be in the log. If a resubmission got its ID, it is taken over.
-      boolean isSaved = save.handle((_, refusal) -> refusal == null).join();
-      if (!isSaved
-          || (!attempt.getCancellation().isCancelled()
-              && QueryHandover.tryHandOver(attempt.getSavedReport(), error, services))) {
-        attempt.discard(error);
-      } else {
-        attempt.fail(error);
-      }
+    }
+  }
+
+  private static void handleFailure(
+      QueryAttempt attempt,
+      CompletableFuture<?> save,
+      QueryError error,
+      CoordinatorServices services) {
+    // A save that timed out may be in the log. If a resubmission got its ID, it is taken over.
+    boolean isSaved = save.handle((_, refusal) -> refusal == null).join();
+    if (!isSaved
+        || (!attempt.getCancellation().isCancelled()
+            && QueryHandover.tryHandOver(attempt.getSavedReport(), error, services))) {
+      attempt.discard(error);
+    } else {
+      attempt.fail(error);
     }
   }
 

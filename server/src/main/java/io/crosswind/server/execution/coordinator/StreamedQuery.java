@@ -101,7 +101,7 @@ final class StreamedQuery implements RunningQuery {
         return null;
       }
       return batch.toText();
-    } catch (RuntimeException failure) {
+    } catch (RuntimeException | Error failure) {
       attempt.fail(QueryError.fromThrowable(failure));
       throw failure;
     }

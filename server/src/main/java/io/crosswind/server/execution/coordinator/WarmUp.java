@@ -145,7 +145,8 @@ final class WarmUp {
             template.random(),
             plan,
             costModel.predictPlan(plan, ExecutionProgress.NOT_STARTED));
-    try (Reservation reservation = services.admission().reserveQuery(USER, plan)) {
+    try (Reservation reservation =
+        services.admission().reserveQuery(USER, plan, /* isStored= */ false)) {
       var context =
           new Assignment.QueryContext(
               "warm-up", USER, settings, MAX_DURATION.toMillis(), 0, AssumedConditions.NONE);

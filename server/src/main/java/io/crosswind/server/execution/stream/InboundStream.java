@@ -59,7 +59,7 @@ public final class InboundStream {
               && chunk.sequence() < nextSequence + MAX_DECODE_AHEAD_COUNT
               && spool.getByteCount() < MAX_DECODED_BYTE_COUNT;
       appendInOrder(new EarlyChunk(chunk, isNeededSoon ? decodeBatches(chunk) : null));
-    } catch (RuntimeException | OutOfMemoryError failure) {
+    } catch (RuntimeException | Error failure) {
       spool.fail(QueryError.fromThrowable(failure));
     }
   }

@@ -4,6 +4,7 @@ import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.server.batch.SpoolScope;
 import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.concurrent.PollRateLimiter;
+import io.crosswind.server.concurrent.QueryThreads;
 import io.crosswind.server.concurrent.Sleeper;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.execution.stream.InboundStream;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -64,8 +66,8 @@ final class Reporter {
     this.stateSupplier = stateSupplier;
   }
 
-  void start() {
-    Thread.startVirtualThread(this::reportUntilStopped);
+  void start(Consumer<Throwable> failureHandler) {
+    QueryThreads.startThread(this::reportUntilStopped, failureHandler);
   }
 
   String getCoordinator() {
@@ -148,7 +150,9 @@ final class Reporter {
                 streams,
                 unreachableNodes,
                 state.scope().isReleasing(),
-                state.scope().getCompressionRatio()),
+                state.scope().getCompressionRatio(),
+                state.runs().stream().anyMatch(StageRun::isStarting),
+                null),
             Exchange.Priority.CONTROL);
   }
 

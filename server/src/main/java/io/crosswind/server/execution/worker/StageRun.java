@@ -16,6 +16,7 @@ import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolLease;
 import io.crosswind.server.batch.SpoolScope;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.QueryThreads;
 import io.crosswind.server.engine.Engine;
 import io.crosswind.server.engine.PostgresAlgorithms;
 import io.crosswind.server.engine.runtime.MemoryReservation;
@@ -66,6 +67,7 @@ final class StageRun {
   private volatile int number;
   private volatile ChangeListener onChange;
   private volatile @Nullable QueryError error;
+  private volatile boolean isStarting = true;
 
   /** Hears that the stage has finished, has failed or has left its range of rows. */
   interface ChangeListener {
@@ -113,7 +115,7 @@ final class StageRun {
         inputLeases.stream()
             .map(input -> input.stream().map(SpoolLease::getSpool).toList())
             .toList();
-    Thread.startVirtualThread(() -> runStage(inputs));
+    QueryThreads.startThread(() -> runStage(inputs), this::fail);
   }
 
   /** Continues under another execution's number and listener. */
@@ -137,6 +139,11 @@ final class StageRun {
 
   void updateInputLimit(long maxRowCount) {
     hold.updateLimit(maxRowCount);
+  }
+
+  /** Returns whether the stage waits for its thread, or for a restart of the private PostgreSQL. */
+  boolean isStarting() {
+    return isStarting;
   }
 
   Spool getOutput() {
@@ -182,6 +189,7 @@ final class StageRun {
         throw new QueryException(assignmentError);
       }
       if (hasBarrier) {
+        isStarting = false;
         inputs.getLast().forEach(spool -> spool.awaitFinished(cancellation));
       }
       executeUnderAssumptions(inputs.subList(0, stage.inputs().size()));
@@ -189,13 +197,14 @@ final class StageRun {
       onChange.handleChange(/* hasFinished= */ true);
       output.finish();
 
-    } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
+    } catch (RuntimeException | Error failure) {
       if (cancellation.isCancelled()) {
         clock.markCancelled();
       } else {
         fail(failure);
       }
     } finally {
+      isStarting = false;
       inputLeases.forEach(input -> input.forEach(SpoolLease::close));
       if (snapshot != null) {
         snapshot.removeStage();
@@ -205,14 +214,20 @@ final class StageRun {
 
   /** A mismatch also replaces the error that it may have caused. */
   private void executeUnderAssumptions(List<List<Spool>> inputs) {
-    assumptions.checkNode(stage.site(), services);
+    checkNode();
     try {
       executeOperation(AggregateInputs.skipUnneededInputs(stage.operation(), inputs, cancellation));
     } catch (QueryException failure) {
-      assumptions.checkNode(stage.site(), services);
+      checkNode();
       throw failure;
     }
+    checkNode();
+  }
+
+  private void checkNode() {
+    isStarting = true;
     assumptions.checkNode(stage.site(), services);
+    isStarting = false;
   }
 
   private void executeOperation(List<List<Spool>> inputs) {

@@ -2,6 +2,7 @@ package io.crosswind.server.execution.worker;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.server.admission.SiteStalls;
@@ -13,6 +14,7 @@ import io.crosswind.server.cluster.membership.GatewayActivity;
 import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.concurrent.PeriodicTask;
+import io.crosswind.server.concurrent.QueryThreads;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.execution.stream.StreamChunk;
@@ -28,9 +30,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Routes the messages of every execution that has work on this node. */
 public final class Worker implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
+
   /** Chunks can overtake their assignment. They wait this long for it. */
   private static final long UNASSIGNED_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
 
@@ -62,7 +68,9 @@ public final class Worker implements AutoCloseable {
     exchange.registerHandler(
         Assignment.class,
         (coordinator, assignment) ->
-            Thread.startVirtualThread(() -> applyAssignment(coordinator, assignment)));
+            QueryThreads.startThread(
+                () -> applyAssignment(coordinator, assignment),
+                failure -> reportFailure(coordinator, assignment, failure)));
     exchange.registerHandler(
         Release.class,
         (_, release) -> Thread.startVirtualThread(() -> releaseExecution(release.executionId())));
@@ -103,11 +111,31 @@ public final class Worker implements AutoCloseable {
               : findOrCreateExecution(executionId);
     }
     maintenance.endIdleWait();
-    if (execution == null || !execution.applyAssignment(coordinator, assignment, offers)) {
-      services
-          .exchange()
-          .send(coordinator, WorkerReport.createLost(executionId), Exchange.Priority.CONTROL);
+    if (execution == null
+        || !execution.applyAssignment(
+            coordinator,
+            assignment,
+            offers,
+            failure -> reportFailure(coordinator, assignment, failure))) {
+      reportLoss(coordinator, executionId, null);
     }
+  }
+
+  /** If the report is lost, the coordinator's next assignment finds the execution released. */
+  private void reportFailure(String coordinator, Assignment assignment, Throwable failure) {
+    LOGGER.error("the worker of query {} failed", assignment.context().queryId(), failure);
+    reportLoss(coordinator, assignment.executionId(), QueryError.fromThrowable(failure));
+    // A coordinator on this node must fail its reader before the result's spools are closed.
+    if (!coordinator.equals(services.membership().getLocalNode())) {
+      releaseExecution(assignment.executionId());
+    }
+  }
+
+  private void reportLoss(String coordinator, long executionId, @Nullable QueryError failure) {
+    services
+        .exchange()
+        .send(
+            coordinator, WorkerReport.createLost(executionId, failure), Exchange.Priority.CONTROL);
   }
 
   /** Returns the spool of each of {@code streamIds}, which end at this node. */

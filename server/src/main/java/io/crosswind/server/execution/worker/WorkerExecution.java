@@ -13,6 +13,7 @@ import io.crosswind.server.batch.Spool;
 import io.crosswind.server.batch.SpoolLease;
 import io.crosswind.server.batch.SpoolScope;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.concurrent.QueryThreads;
 import io.crosswind.server.engine.Engine;
 import io.crosswind.server.engine.runtime.MemoryReservation;
 import io.crosswind.server.engine.runtime.PartitionedRows;
@@ -94,10 +95,14 @@ final class WorkerExecution {
 
   /**
    * Returns false if the execution has been released, or if a run that it is to adopt is gone. The
-   * first assignment takes over whatever {@code offers} holds for its attempt.
+   * first assignment takes over whatever {@code offers} holds for its attempt. {@code
+   * failureHandler} gets a failure of the reports' thread.
    */
   synchronized boolean applyAssignment(
-      String coordinator, Assignment assignment, OfferedExecutions offers) {
+      String coordinator,
+      Assignment assignment,
+      OfferedExecutions offers,
+      Consumer<Throwable> failureHandler) {
     if (cancellation.isCancelled() || (assignment.expectsState() && reporter == null)) {
       return false;
     }
@@ -111,7 +116,7 @@ final class WorkerExecution {
               services,
               this::getState);
       reporter = activeReporter;
-      activeReporter.start();
+      activeReporter.start(failureHandler);
     }
     if (assignment.version() <= version) {
       activeReporter.requestFullReport();
@@ -451,18 +456,22 @@ final class WorkerExecution {
       sink = batches -> stream.sendAll(batches, () -> ledger.findUnconfirmedSnapshots(target));
     }
     String user = Objects.requireNonNull(lastAssignment).context().user();
-    Thread.startVirtualThread(() -> {
-      try (lease;
-          MemoryReservation memory = services.engine().createReservation(user)) {
-        sink.accept(
-            Engine.applyProjection(
-                rows.openReader(lease::markRead, cancellation), projection, memory));
-      } catch (RuntimeException | OutOfMemoryError failure) {
-        if (!cancellation.isCancelled()) {
-          producer.fail(failure);
-        }
-      }
-    });
+    QueryThreads.startThread(
+        () -> {
+          try (lease;
+              MemoryReservation memory = services.engine().createReservation(user)) {
+            sink.accept(
+                Engine.applyProjection(
+                    rows.openReader(lease::markRead, cancellation), projection, memory));
+          }
+        },
+        failure -> failTransfer(producer, failure));
+  }
+
+  private void failTransfer(StageRun producer, Throwable failure) {
+    if (!cancellation.isCancelled()) {
+      producer.fail(failure);
+    }
   }
 
   /** The first transfer of a partition starts to compute all partitions. */
@@ -475,12 +484,7 @@ final class WorkerExecution {
         new Projection(transfer.projection().columns(), false)
             .withPartitioning(partitioning.withIndex(0));
     String user = Objects.requireNonNull(lastAssignment).context().user();
-    Consumer<Throwable> failureListener =
-        failure -> {
-          if (!cancellation.isCancelled()) {
-            producer.fail(failure);
-          }
-        };
+
     return partitionedOutputs
         .computeIfAbsent(
             new PartitionedOutput(transfer.producerNumber(), projection),
@@ -492,7 +496,7 @@ final class WorkerExecution {
                         projection,
                         user,
                         scope,
-                        failureListener,
+                        failure -> failTransfer(producer, failure),
                         cancellation))
         .listSpools()
         .get(partitioning.partitionIndex());

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     again
  * @param compressionRatio the size of the execution's spilled rows for each byte of their text; 0
  *     until the node has compressed some
+ * @param hasStartingStage whether a stage waits for its thread or for the private PostgreSQL
+ * @param failure the defect that has ended the execution on this node, outside any stage
  */
 public record WorkerReport(
     long executionId,
@@ -28,16 +30,18 @@ public record WorkerReport(
     List<StreamStatus> streams,
     Set<String> unreachableNodes,
     boolean releasesRows,
-    double compressionRatio) {
+    double compressionRatio,
+    boolean hasStartingStage,
+    @Nullable QueryError failure) {
   /** The worker no longer holds the execution. */
   public static final int LOST_VERSION = -1;
 
   /** The SQLSTATE of a stage that was assigned after its site's snapshot had been released. */
   public static final String SNAPSHOT_RELEASED = "72000";
 
-  static WorkerReport createLost(long executionId) {
+  static WorkerReport createLost(long executionId, @Nullable QueryError failure) {
     return new WorkerReport(
-        executionId, LOST_VERSION, 0, 0, List.of(), List.of(), Set.of(), false, 0);
+        executionId, LOST_VERSION, 0, 0, List.of(), List.of(), Set.of(), false, 0, false, failure);
   }
 
   /**

@@ -81,7 +81,7 @@ class ArrivalAdmissionTest {
     try {
       // This result is half as large, so the hit's wait is twice the limit.
       while (catchThrowable(() -> admission.admitReader("ana", 300_000, false).close()) == null) {
-        reservations.add(admission.reserveQuery("bob", createLongPlan()));
+        reservations.add(admission.reserveQuery("bob", createLongPlan(), /* isStored= */ false));
       }
 
       assertThat(node.query(sql)).startsWith("53000").contains("node \"n0\" is overloaded");

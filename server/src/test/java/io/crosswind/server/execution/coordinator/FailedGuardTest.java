@@ -93,7 +93,8 @@ class FailedGuardTest {
     PlannedQuery query = planQuery(services);
     var context =
         new Assignment.QueryContext("query", USER, SETTINGS, 60_000, 0, AssumedConditions.NONE);
-    try (Reservation reservation = services.admission().reserveQuery(USER, query.plan())) {
+    try (Reservation reservation =
+        services.admission().reserveQuery(USER, query.plan(), /* isStored= */ false)) {
       var execution =
           new Execution(
               context,

@@ -41,7 +41,7 @@ class PlanningGateTest {
     List<CompletableFuture<Boolean>> searches =
         Stream.generate(() ->
                 CompletableFuture.supplyAsync(
-                    () -> PlanningGate.runSearch(query, limits, search),
+                    () -> PlanningGate.runSearch(query, limits, new CancellationToken(), search),
                     Thread::startVirtualThread))
             .limit(3L * Runtime.getRuntime().availableProcessors())
             .toList();

@@ -251,8 +251,7 @@ class StageGraphTest {
         executionId,
         List.of(
             new StageOffer.OfferedStage(
-                entry.toTask(CATALOG, Map.of(), false),
-                new StageProgress(state, 1, 1, 0, 0, 1, 0))),
+                entry.toTask(CATALOG, Map.of(), true), new StageProgress(state, 1, 1, 0, 0, 1, 0))),
         entry.stage.site() instanceof Site.Server ? Set.of(entry.stage.site()) : Set.of(),
         Map.of());
   }
