@@ -12,7 +12,7 @@ Only a request with a higher term is passed on, so two such candidates never get
 **Failed at first.** Two voters restored from before a change then elected a current one, while the other holders of their forgotten entries were down (`RestoredVotersTest`).
 A voter therefore does this only while no other live voter lacks the change too.
 
-**Cost.** With five voters, two that both missed an addition still cannot complete a majority for the new one.
+**Cost.** With five voters, two that both missed an addition still cannot complete a majority for the new one: `VoterChangeTest.electsANewVoterWithTwoThatMissedItsAddition` is the expected failure. Restored files are [now detected](bug-restored-voters.md), but two snapshots of devices look like such voters, and a loss is worse than waiting for one more voter.
 
 **Test.** `LogRecoveryTest.electsAVoterThatWasAddedWhileTheOtherLiveVoterWasDown`, which was an expected failure.
 
@@ -28,5 +28,12 @@ A voter therefore does this only while no other live voter lacks the change too.
 
 **Tests.** `VoterChangeTest.newVoterVotesAfterACrashInTheJointConfiguration` and `removesADeadVoterBeforeItsReplacementStarts`.
 
-**Still open.** When a single voter's second one was killed at that moment, on a link of 150 ms, there was still no quorum. The cause is not confirmed: the new voter
-probably lacked even the joint configuration, so it was not started.
+## A new voter that lacked even the joint configuration
+
+**Found by** the same test, with a single voter whose second one was killed on a link of 150 ms.
+
+**Cause.** The leader had stored the joint configuration, and needed the new voter's vote. That voter's own configuration did not list it, so Ratis refused every request. Starting it as a follower is no fix: Ratis shuts such a server down at its first election timeout.
+
+**Fix.** `RatisVotes` decides the vote itself, by Raft's rules, for a candidate with more changes of voters, and stores it in Ratis's metadata.
+
+**Test.** `VoterChangeTest.newVoterVotesAfterACrashBeforeTheJointConfiguration`.

@@ -47,6 +47,7 @@ final class ServerCommand implements Callable<Integer> {
       ConfigFile.readFile(configOption.file).checkSecuredStart();
     }
     try (var _ = DataDirectoryLock.acquireLock(dataDirectory, nodeId)) {
+      reloader.checkForAbortedCopy(dataDirectory);
       Node node = Node.start(reloader.getConfig(), nodeId, dataDirectory.toAbsolutePath());
       PeriodicTask reloading =
           new PeriodicTask(

@@ -46,6 +46,14 @@ public final class ConfigReloader {
     contents.findMarkerProblem().ifPresent(problem -> LOGGER.warn("{}", problem));
   }
 
+  /**
+   * Throws {@link ConfigException} if an aborted copy may have overwritten a part of the file that
+   * the previous process in {@code dataDirectory} read. Precedes {@link #pollChange}.
+   */
+  public void checkForAbortedCopy(Path dataDirectory) {
+    overwriteDetector.checkFirstText(file, dataDirectory.resolve("config-fingerprint.json"));
+  }
+
   public ClusterConfig getConfig() {
     return config;
   }

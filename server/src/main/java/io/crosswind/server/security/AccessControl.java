@@ -52,7 +52,7 @@ public final class AccessControl {
         new UserDirectory(
             config.usersFile(),
             sourceNames,
-            new UsersHistory(auditLogFile.resolveSibling("users-history.json")),
+            auditLogFile.toAbsolutePath().getParent(),
             config.hasIdentityProvider());
     auditLog = new AuditLog(auditLogFile);
   }

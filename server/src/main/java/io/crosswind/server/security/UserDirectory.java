@@ -82,16 +82,19 @@ final class UserDirectory {
 
   /** Throws ConfigException if {@code file} is not a valid users file. */
   UserDirectory(@Nullable Path file, Supplier<Set<String>> sourceNames) {
-    this(file, sourceNames, new UsersHistory(null), /* hasDirectoryUsers= */ false);
+    this(file, sourceNames, /* dataDirectory= */ null, /* hasDirectoryUsers= */ false);
   }
 
+  /** With a null {@code dataDirectory}, nothing is stored. */
   UserDirectory(
       @Nullable Path file,
       Supplier<Set<String>> sourceNames,
-      UsersHistory history,
+      @Nullable Path dataDirectory,
       boolean hasDirectoryUsers) {
     this.hasDirectoryUsers = hasDirectoryUsers;
-    this.history = history;
+    history =
+        new UsersHistory(
+            dataDirectory == null ? null : dataDirectory.resolve("users-history.json"));
     this.sourceNames = sourceNames;
     this.file = file;
     if (file != null) {
@@ -103,6 +106,9 @@ final class UserDirectory {
       fileVersion = readFileVersion(file);
       String text = YamlValue.readText(file);
       overwriteDetector.recordText(file, text);
+      if (dataDirectory != null) {
+        overwriteDetector.checkFirstText(file, dataDirectory.resolve("users-fingerprint.json"));
+      }
       ConfigFile contents = ConfigFile.parseText(file, text);
       loadAccounts(contents, text);
       contents.checkSecuredStart();

@@ -65,6 +65,13 @@ public final class LoginSettings {
           SqlState.INVALID_PASSWORD,
           "the environment variable %s (password_env) is not set".formatted(variable));
     }
+    // Java decodes the environment in the locale's encoding, and replaces what is invalid in it.
+    if (password.indexOf('\uFFFD') >= 0) {
+      throw new QueryException(
+          SqlState.INVALID_PASSWORD,
+          "the environment variable %s (password_env) is not valid in the locale's encoding, %s; set LC_ALL=C.UTF-8, or use password_file"
+              .formatted(variable, System.getProperty("native.encoding")));
+    }
     return password;
   }
 

@@ -219,6 +219,8 @@ public class ClusterTest {
       cluster.stopNode("n1");
       cluster.eraseDisk("n1");
       Files.move(directory.resolve("backup"), directory.resolve("n1"));
+      // As after the rollback of a device's snapshot, the files do not show the restore.
+      Files.delete(directory.resolve("n1", "query-log", "file-identity"));
       cluster.startNode("n1");
       cluster.startNode("n2");
 

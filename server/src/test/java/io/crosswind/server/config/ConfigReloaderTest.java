@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -136,6 +138,42 @@ class ConfigReloaderTest {
     Path copy = Files.writeString(file.resolveSibling("copy"), newText.replace(" 60", " 70"));
     Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
     assertThat(reloader.pollChange().or(reloader::pollChange)).isPresent();
+  }
+
+  @Test
+  void appliesAFileThatWasDeletedAndCreatedWithTheSameSize() throws IOException {
+    String oldText = MARKED_TEXT.formatted(TEXT.replace("views:", "#".repeat(16_384) + "\nviews:"));
+    var reloader = new ConfigReloader(Files.writeString(file, oldText), "a");
+    // The file system's clock advances in ticks of up to 10 ms.
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+
+    // As after git checkout, ext4 gives the new file the same inode number.
+    Files.delete(file);
+
+    assertThat(reloadText(reloader, oldText.replace("86400", "86401"))).isPresent();
+  }
+
+  @Test
+  void restartsWithNoMixtureThatAnAbortedCopyLeaves(@TempDir Path dataDirectory)
+      throws IOException {
+    String oldText = MARKED_TEXT.formatted(TEXT.replace("views:", "#".repeat(16_384) + "\nviews:"));
+    String newText = oldText.replace("86400", "60").replace("'eu'", "'emea'");
+    Runnable start = () -> new ConfigReloader(file, "a").checkForAbortedCopy(dataDirectory);
+    var reloader = new ConfigReloader(Files.writeString(file, TEXT.replace("86400", "90")), "a");
+    reloader.checkForAbortedCopy(dataDirectory);
+    assertThat(reloadText(reloader, oldText)).isPresent();
+    start.run();
+
+    Files.writeString(file, newText.substring(0, 16_384), StandardOpenOption.WRITE);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(start::run).hasMessageContainingAll("half copied", "rename it");
+    }
+
+    Files.writeString(file, newText);
+    start.run();
+    Path copy = Files.writeString(file.resolveSibling("copy"), newText.replace(" 60", " 70"));
+    Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
+    start.run();
   }
 
   @Test

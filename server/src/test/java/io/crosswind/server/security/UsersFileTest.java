@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -365,6 +366,23 @@ class UsersFileTest {
 
     Files.writeString(file, newText);
     assertThat(users.getUser("ana").isAdmin()).isTrue();
+  }
+
+  @Test
+  void restartsWithNoMixtureThatAnAbortedCopyLeaves(@TempDir Path dataDirectory)
+      throws IOException {
+    Path file = writeUser(new User("ana", false, List.of()));
+    String oldText = Files.readString(file).replace("# END", "#".repeat(16_384) + "\n# END");
+    String newText = oldText.replace("admin: false", "admin: true");
+    Supplier<UserDirectory> start = () -> new UserDirectory(file, Set::of, dataDirectory, false);
+    Files.writeString(file, oldText);
+    assertThat(start.get().getUser("ana").isAdmin()).isFalse();
+
+    Files.writeString(file, newText.substring(0, 16_384), StandardOpenOption.WRITE);
+    assertThatThrownBy(start::get).hasMessageContaining("half copied");
+
+    Files.writeString(file, newText);
+    assertThat(start.get().getUser("ana").isAdmin()).isTrue();
   }
 
   @Test

@@ -43,6 +43,7 @@ final class LogDirectory {
   private final Path groupDirectory;
   private final Path logIdFile;
   private final Path incompleteFile;
+  private final RestoreDetector restoreDetector;
   private volatile long logId;
   private volatile @Nullable LogOrigin origin;
   private volatile boolean isIncomplete;
@@ -51,8 +52,9 @@ final class LogDirectory {
   private volatile boolean isReplacementDue;
   private @Nullable StoredLog inspectedLog;
 
-  LogDirectory(Path root, UUID groupId) {
+  LogDirectory(Path root, UUID groupId, String nodeId) {
     this.root = root;
+    restoreDetector = new RestoreDetector(root, nodeId);
     groupDirectory = root.resolve(groupId.toString());
     logIdFile = root.resolve("log-id");
     incompleteFile = root.resolve("incomplete");
@@ -121,6 +123,24 @@ final class LogDirectory {
   /** Must be called before Ratis changes the files. */
   synchronized void discardInspection() {
     inspectedLog = null;
+  }
+
+  /**
+   * Marks this copy as incomplete if it was restored from a backup. Precedes the server's start.
+   */
+  synchronized void checkForRestore() throws IOException {
+    if (restoreDetector.isRestored()) {
+      LOGGER.warn(
+          "{} was restored or copied; this node abstains from elections until it has caught up, or every voter is up",
+          root);
+      setIncomplete(true);
+    }
+    Files.createDirectories(root);
+    restoreDetector.writeMarker();
+  }
+
+  synchronized void renewRestoreMarker() {
+    restoreDetector.renewMarker();
   }
 
   synchronized void setIncomplete(boolean shouldMark) throws IOException {

@@ -107,7 +107,7 @@ public final class RaftVoter {
       ElectionPolicy electionPolicy,
       Runnable onChange) {
     this.onChange = onChange;
-    this.directory = new LogDirectory(directory, GROUP_ID.getUuid());
+    this.directory = new LogDirectory(directory, GROUP_ID.getUuid(), nodeId);
     this.electionPolicy = electionPolicy;
     this.replicatedState = replicatedState;
     localId = RaftPeerId.valueOf(nodeId);
@@ -174,6 +174,7 @@ public final class RaftVoter {
       return;
     }
     directory.discardInspection();
+    directory.checkForRestore();
     clientId = ClientId.randomId();
     if (stored.lastEntry() == null) {
       directory.setIncomplete(foundingVoters.isEmpty());
@@ -245,6 +246,7 @@ public final class RaftVoter {
     }
     Instance current = getInstance();
     current.storageCheck().checkFiles(current.division());
+    directory.renewRestoreMarker();
     if (current.stateMachine().isSnapshotDue()) {
       var _ =
           current
@@ -436,7 +438,13 @@ public final class RaftVoter {
             CallId.getAndIncrement(),
             RaftPeerId.valueOf(node),
             TRANSFER_TIMEOUT_MILLIS);
-    awaitReply(server -> server.transferLeadershipAsync(request));
+    RaftServer.Division division = getDivision();
+    try {
+      awaitReply(server -> server.transferLeadershipAsync(request));
+    } catch (IOException failure) {
+      RatisInternals.clearPendingTransfer(division);
+      throw failure;
+    }
   }
 
   public void changeVoters(Collection<String> voters) throws IOException {
@@ -474,6 +482,11 @@ public final class RaftVoter {
   @VisibleForTesting
   RaftLog getRaftLog() throws IOException {
     return getInstance().division().getRaftLog();
+  }
+
+  @VisibleForTesting
+  RaftServer.Division getDivision() throws IOException {
+    return getInstance().division();
   }
 
   private Instance getInstance() throws IOException {

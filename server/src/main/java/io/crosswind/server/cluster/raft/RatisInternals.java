@@ -2,11 +2,14 @@ package io.crosswind.server.cluster.raft;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +54,35 @@ final class RatisInternals {
   }
 
   /**
+   * Stores {@code term}, and a vote for {@code candidate} in it. Ratis answers no vote request on a
+   * server that its own configuration does not list. The caller holds the monitor of {@code
+   * division}.
+   */
+  static void storeVote(RaftServer.Division division, long term, RaftPeerId candidate)
+      throws IOException {
+    try {
+      Object state = callMethod(division, "getState");
+      getMethod(state, "updateCurrentTerm", long.class).invoke(state, term);
+      getMethod(state, "grantVote", RaftPeerId.class).invoke(state, candidate);
+      getMethod(state, "persistMetadata").invoke(state);
+    } catch (ReflectiveOperationException failure) {
+      throw new IOException("cannot store the vote of term " + term, failure);
+    }
+  }
+
+  /** A transfer that fails at once stays pending, and the leader refuses writes (RATIS-2834). */
+  static void clearPendingTransfer(RaftServer.Division division) throws IOException {
+    try {
+      Object transfer = callMethod(division, "getTransferLeadership");
+      Field field = transfer.getClass().getDeclaredField("pending");
+      field.setAccessible(true);
+      ((AtomicReference<?>) field.get(transfer)).set(null);
+    } catch (ReflectiveOperationException failure) {
+      throw new IOException("cannot end the failed leadership transfer", failure);
+    }
+  }
+
+  /**
    * Closes a server even after its log has failed. Ratis waits until every committed entry has been
    * applied. If applying one throws during that wait, as reading a failed log does, its updater
    * thread spins forever and the storage stays locked.
@@ -76,8 +108,13 @@ final class RatisInternals {
   }
 
   private static Object callMethod(Object target, String name) throws ReflectiveOperationException {
-    Method method = target.getClass().getDeclaredMethod(name);
+    return getMethod(target, name).invoke(target);
+  }
+
+  private static Method getMethod(Object target, String name, Class<?>... parameterTypes)
+      throws NoSuchMethodException {
+    Method method = target.getClass().getDeclaredMethod(name, parameterTypes);
     method.setAccessible(true);
-    return method.invoke(target);
+    return method;
   }
 }

@@ -1,16 +1,21 @@
 package io.crosswind.server.cluster.raft;
 
 import java.io.IOException;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
 
 /**
  * Lets a voter vote for one that was added while it was down. Raft allows that, and a majority may
- * need it, but Ratis refuses a candidate that its own configuration does not list.
+ * need it, but Ratis refuses a candidate that its own configuration does not list. It also refuses
+ * every vote on a new voter that has not yet stored the entry that adds it.
  */
 final class RatisVotes {
   private final ElectionPolicy electionPolicy;
@@ -28,6 +33,11 @@ final class RatisVotes {
       throws IOException {
     ByteString candidate = request.getServerRequest().getRequestorId();
     RaftConfiguration configuration = voter.getRaftConf();
+    synchronized (voter) {
+      if (voter.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
+        return decideVoteOfNewVoter(voter, request, candidateHistory);
+      }
+    }
     if (configuration.getPeer(RaftPeerId.valueOf(candidate)) != null
         || candidateHistory.countChanges()
             <= VoterHistory.readConfiguration(configuration).countChanges()
@@ -43,5 +53,45 @@ final class RatisVotes {
         voter.getRaftServer().requestVote(ownRequest.build()).toBuilder();
     reply.getServerReplyBuilder().setRequestorId(candidate);
     return reply.build();
+  }
+
+  /** Such a voter never campaigns, and grants at most one request of each term. */
+  private RequestVoteReplyProto decideVoteOfNewVoter(
+      RaftServer.Division voter, RequestVoteRequestProto request, VoterHistory candidateHistory)
+      throws IOException {
+    VoterHistory history = VoterHistory.readConfiguration(voter.getRaftConf());
+    if (candidateHistory.countChanges() <= history.countChanges()
+        || (!history.containsCommittedChanges(candidateHistory)
+            && electionPolicy.hasOutdatedPeer(candidateHistory.countChanges()))) {
+      throw new IOException("this node's log does not list it as a voter");
+    }
+    ByteString candidate = request.getServerRequest().getRequestorId();
+    boolean isGranted =
+        (request.getPreVote() || request.getCandidateTerm() > voter.getInfo().getCurrentTerm())
+            && TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(getLastEntry(voter))
+                >= 0;
+    if (isGranted && !request.getPreVote()) {
+      RatisInternals.storeVote(voter, request.getCandidateTerm(), RaftPeerId.valueOf(candidate));
+    }
+    return RequestVoteReplyProto.newBuilder()
+        .setServerReply(
+            RaftRpcReplyProto.newBuilder()
+                .setRequestorId(candidate)
+                .setReplyId(voter.getId().toByteString())
+                .setRaftGroupId(request.getServerRequest().getRaftGroupId())
+                .setCallId(request.getServerRequest().getCallId())
+                .setSuccess(isGranted))
+        .setTerm(voter.getInfo().getCurrentTerm())
+        .setLastEntry(getLastEntry(voter).toProto())
+        .build();
+  }
+
+  private static TermIndex getLastEntry(RaftServer.Division voter) throws IOException {
+    TermIndex entry = voter.getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo snapshot = voter.getStateMachine().getLatestSnapshot();
+    if (entry == null && snapshot == null) {
+      throw new IOException("this node's log is empty");
+    }
+    return entry != null ? entry : snapshot.getTermIndex();
   }
 }

@@ -221,8 +221,15 @@ public final class PostgresProcess implements AutoCloseable {
                 "--username=" + SUPERUSER));
     awaitCondition(() -> !initdb.isAlive(), START_TIMEOUT);
     if (initdb.isAlive() || initdb.exitValue() != 0) {
+      String outcome = initdb.isAlive() ? "a timeout" : "exit status " + initdb.exitValue();
       killServer(initdb.toHandle());
-      throw new IOException("initdb failed: " + Files.readString(logFile));
+      // On a full disk, initdb cannot write its error to logFile.
+      throw new IOException(
+          "initdb failed with %s, and its disk now has %d MB free: %s"
+              .formatted(
+                  outcome,
+                  Files.getFileStore(logFile).getUsableSpace() >> 20,
+                  Files.readString(logFile)));
     }
   }
 

@@ -4,6 +4,7 @@ import static io.crosswind.server.cluster.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.crosswind.server.cluster.ClusterTest;
@@ -86,7 +87,15 @@ abstract class LogRecoveryFixture {
     }
   }
 
+  /** Simulates the rollback of a device's snapshot, which a voter cannot detect. */
   void restoreBackups(String... nodes) throws IOException {
+    restoreFileBackups(nodes);
+    for (String node : nodes) {
+      Files.deleteIfExists(directory.resolve(node, "query-log", "file-identity"));
+    }
+  }
+
+  void restoreFileBackups(String... nodes) throws IOException {
     for (String node : nodes) {
       replaceDirectory(directory.resolve(node + ".backup"), directory.resolve(node, "query-log"));
     }
@@ -154,9 +163,11 @@ abstract class LogRecoveryFixture {
   }
 
   List<Path> listFiles(String node, String namePattern) throws IOException {
-    try (Stream<Path> files = Files.walk(directory.resolve(node, "query-log"))) {
-      return files.filter(file -> file.getFileName().toString().matches(namePattern)).toList();
-    }
+    // Unlike Files.walk, this tolerates a temporary file that a running voter renames.
+    return Streams.stream(
+            MoreFiles.fileTraverser().depthFirstPreOrder(directory.resolve(node, "query-log")))
+        .filter(file -> file.getFileName().toString().matches(namePattern))
+        .toList();
   }
 
   static void waitUntil(Callable<Boolean> condition) {

@@ -9,6 +9,7 @@ import io.crosswind.server.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -34,9 +35,84 @@ class RestoredVotersTest extends LogRecoveryFixture {
     assertSaved("acknowledged", FIVE_VOTERS);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAQueryIfOneVotersFilesAreRestoredWhileItsOtherHolderIsDown(boolean isInPlace)
+      throws IOException {
+    startCluster(3);
+    saveOnAllVoters("first");
+    stopNodes("n1");
+    createBackups("n1");
+    startNodes("n1");
+    stopNodes("n0");
+    saveQuery("n2", "acknowledged", "SELECT 1");
+    stopNodes("n1", "n2");
+    Path marker = directory.resolve("n1", "query-log", "file-identity");
+    Path markerLink = Files.createLink(directory.resolve("marker-link"), marker);
+    restoreFileBackups("n1");
+    if (isInPlace) {
+      Files.write(markerLink, Files.readAllBytes(marker));
+      Files.move(markerLink, marker, StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    startNodes("n0", "n1");
+    assertNoLeader("n0");
+    assertThat(cluster.getLog("n0").describeQuorum()).contains("without a complete log: [n1]");
+    startNodes("n2");
+    assertSaved("acknowledged", VOTERS);
+  }
+
+  @Test
+  void keepsAQueryIfTheFilesOfTwoOfFiveVotersAreRestoredWithTheirOldConfiguration()
+      throws IOException {
+    ClusterConfig config = addVotersAndRestoreTwoBackups(/* isUpgraded= */ false);
+    restoreFileBackups("n0", "n1");
+    cluster.updateConfig(ClusterTest.selectNodes(config, config.nodes().subList(0, 3)));
+    startNodes("n0", "n1");
+    assertNoLeader("n0");
+
+    cluster.updateConfig(config);
+    startNodes("n2", "n3", "n4");
+    assertSaved("acknowledged", FIVE_VOTERS);
+  }
+
+  @Test
+  void formsAQuorumAfterTheFilesOfEveryVoterAreRestored() throws IOException {
+    startCluster(3);
+    saveOnAllVoters("first");
+    stopNodes(VOTERS);
+    createBackups(VOTERS);
+    restoreFileBackups(VOTERS);
+
+    startNodes(VOTERS);
+    assertSaved("first", VOTERS);
+    saveOnAllVoters("later");
+    stopNodes(VOTERS);
+    startNodes("n0", "n1");
+    assertSaved("later", "n0", "n1");
+  }
+
+  @Test
+  void formsAQuorumOfRestoredVotersOnceTheOperatorDeletesTheirMarkers() throws IOException {
+    startCluster(3);
+    saveOnAllVoters("first");
+    stopNodes(VOTERS);
+    createBackups("n0", "n1");
+    restoreFileBackups("n0", "n1");
+    startNodes("n0", "n1");
+    for (String node : List.of("n0", "n1")) {
+      waitUntil(() -> getMembership(node).getLogView().isVoterRunning(node));
+      stopNodes(node);
+      Files.delete(directory.resolve(node, "query-log", "incomplete"));
+    }
+
+    startNodes("n0", "n1");
+    assertSaved("first", "n0", "n1");
+  }
+
   @Test
   @ExpectedToFail(
-      value = "no file of the two restored voters shows that voters were added",
+      value = "no file in the two devices' snapshots shows that voters were added",
       withExceptions = AssertionError.class)
   void keepsAQueryIfTwoOfFiveVotersAreRestoredWithTheirOldConfiguration() throws IOException {
     startRestoredVotersWithOldConfig(addVotersAndRestoreTwoBackups(/* isUpgraded= */ false));
@@ -45,7 +121,7 @@ class RestoredVotersTest extends LogRecoveryFixture {
 
   @Test
   @ExpectedToFail(
-      value = "the two live voters cannot tell that the entry ever existed",
+      value = "a device's snapshot equals the disk of a voter that never had the entry",
       withExceptions = AssertionError.class)
   void keepsAQueryIfOneVoterIsRolledBackWhileItsOtherHolderIsDown() throws IOException {
     startCluster(3);

@@ -2,6 +2,7 @@ package io.crosswind.server.cluster.querylog;
 
 import static io.crosswind.server.cluster.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 
 import io.crosswind.server.cluster.ClusterTest;
@@ -35,6 +36,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of the configured voters while some are down or outdated. */
 class VoterChangeTest extends LogRecoveryFixture {
@@ -240,6 +242,68 @@ class VoterChangeTest extends LogRecoveryFixture {
 
     saveQuery("n1", "later", "SELECT 1");
     assertSaved("acknowledged", "n0", "n1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newVoterVotesAfterACrashBeforeTheJointConfiguration(boolean isIncomplete)
+      throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 2, ", voter: true", "sources: []");
+    cluster =
+        new TestCluster(directory, ClusterTest.selectNodes(config, config.nodes().subList(0, 1)));
+    saveQuery("n0", "acknowledged", "SELECT 1");
+    createBackups("n0");
+    // The copy is what n1 has received before the change, which n0 can complete alone.
+    replaceDirectory(directory.resolve("n0.backup"), directory.resolve("n1.backup"));
+    cluster.updateConfig(config);
+    startNodes("n1");
+    waitForVoters("n0", "n1");
+    stopNodes("n1");
+    restoreBackups("n1");
+    crashNodes("n0");
+    if (isIncomplete) {
+      Files.createFile(directory.resolve("n1", "query-log", "incomplete"));
+    }
+
+    startNodes("n0", "n1");
+
+    saveQuery("n1", "later", "SELECT 1");
+    assertSaved("acknowledged", "n0", "n1");
+    waitForVoters("n0", "n1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "two voters that lack a change of voters may be snapshots of their devices",
+      withExceptions = AssertionError.class)
+  void electsANewVoterWithTwoThatMissedItsAddition() throws IOException {
+    ClusterConfig config = TestConfigs.createConfig(directory, 6, ", voter: true", "sources: []");
+    cluster =
+        new TestCluster(directory, ClusterTest.selectNodes(config, config.nodes().subList(0, 5)));
+    waitForVoters("n0", "n1", "n2", "n3", "n4");
+    stopNodes("n3", "n4");
+    cluster.updateConfig(config);
+    startNodes("n5");
+    waitForVoterCount("n5", 6);
+    Path file = directory.resolve("crosswind.yaml");
+    cluster.updateConfig(
+        ConfigLoader.loadConfig(
+            Files.writeString(file, Files.readString(file).replaceFirst("(n0.*)true", "$1false"))));
+    waitForVoterCount("n5", 5);
+    stopNodes("n0", "n1", "n2");
+    waitUntil(() -> getMembership("n5").findLeader().isEmpty());
+
+    startNodes("n3", "n4");
+
+    assertThatNoException()
+        .isThrownBy(
+            () -> await().atMost(Duration.ofSeconds(8)).until(cluster.getLog("n3")::hasQuorum));
+  }
+
+  private void waitForVoterCount(String node, int voterCount) {
+    waitUntil(() ->
+        getMembership(node).findStatus(node).orElseThrow().role().activeVoters().size()
+            == voterCount);
   }
 
   private static void truncateAfterJointConfiguration(Path segment) throws IOException {

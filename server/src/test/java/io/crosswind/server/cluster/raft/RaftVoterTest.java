@@ -2,6 +2,7 @@ package io.crosswind.server.cluster.raft;
 
 import static io.crosswind.server.cluster.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
@@ -9,6 +10,7 @@ import com.google.common.io.Closer;
 import com.google.common.primitives.Ints;
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.TestConfigs;
@@ -17,6 +19,7 @@ import io.crosswind.server.exchange.TcpExchange;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -362,6 +365,58 @@ class RaftVoterTest {
           .during(Duration.ofSeconds(6))
           .atMost(Duration.ofSeconds(20))
           .until(() -> leader.getState().leaderTerm() > 0);
+    }
+  }
+
+  @Test
+  void commitsAfterALeadershipTransferThatFailsAtOnce() throws Exception {
+    ClusterConfig config = TestConfigs.createConfig(directory, 2, "sources: []");
+    List<String> nodes = List.of("n0", "n1");
+    try (Closer closer = Closer.create()) {
+      List<RaftVoter> voters = new ArrayList<>();
+      for (String node : nodes) {
+        var exchange = new TcpExchange(config, node);
+        closer.register(exchange::close);
+        Exchange failingExchange =
+            Reflection.newProxy(
+                Exchange.class,
+                (_, method, arguments) ->
+                    method.getName().equals("call")
+                            && arguments[1].toString().contains("START_ELECTION")
+                        ? CompletableFuture.failedFuture(new IOException("the link is down"))
+                        : method.invoke(exchange, arguments));
+        var counter = new CommandCounter();
+        counter.writeAllowed.countDown();
+        var voter =
+            new RaftVoter(
+                node,
+                directory.resolve(node),
+                failingExchange,
+                counter,
+                new PermissivePolicy(),
+                () -> {});
+        closer.register(voter::stop);
+        exchange.start();
+        voter.start(nodes, voters.size());
+        voters.add(voter);
+      }
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> voters.stream().anyMatch(voter -> voter.getState().leaderTerm() > 0));
+      int leaderIndex = voters.getFirst().getState().leaderTerm() > 0 ? 0 : 1;
+      RaftVoter leader = voters.get(leaderIndex);
+      leader.commitCommand(new byte[] {1});
+      // With a direct executor, the request has always failed by the time that Ratis checks it.
+      Field executor = leader.getDivision().getClass().getDeclaredField("serverExecutor");
+      executor.setAccessible(true);
+      Object pool = executor.get(leader.getDivision());
+      executor.set(leader.getDivision(), MoreExecutors.newDirectExecutorService());
+
+      assertThatThrownBy(() -> leader.transferLeadership(nodes.get(1 - leaderIndex)))
+          .hasMessageContaining("COMPLETED_EXCEPTIONALLY");
+      executor.set(leader.getDivision(), pool);
+
+      assertThat(leader.commitCommand(new byte[] {2})).isEmpty();
     }
   }
 
