@@ -287,6 +287,11 @@ public final class CatalogService implements AutoCloseable {
     return configHistory.pinTables(query);
   }
 
+  /** Returns the {@code System.nanoTime()} at which an edit replaced the entry {@code table}. */
+  public Optional<Long> findEditNanos(TableConfig table) {
+    return configHistory.findEditNanos(table);
+  }
+
   /**
    * Returns the catalog with the mappings of {@code pinnedTables}. It first refreshes the sources
    * of those that have been edited, because a gateway drops the checks of a replaced mapping.
@@ -326,6 +331,7 @@ public final class CatalogService implements AutoCloseable {
       }
     }
 
+    configHistory.recordEdits(config, newConfig);
     config = newConfig;
     states.keySet().removeIf(source -> newConfig.findSource(source).isEmpty());
     watchers.values().forEach(SourceWatcher::requestPoll);

@@ -2,6 +2,7 @@ package io.crosswind.server.pgwire;
 
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.CancellationToken;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -9,10 +10,12 @@ import java.nio.ByteBuffer;
 /** Reads the CopyData messages of COPY FROM STDIN as one stream. */
 final class CopyDataReader extends InputStream {
   private final MessageQueue messages;
+  private final CancellationToken cancellation;
   private ByteBuffer data = ByteBuffer.allocate(0);
   private boolean isDone;
 
-  CopyDataReader(MessageQueue messages) {
+  CopyDataReader(MessageQueue messages, CancellationToken cancellation) {
+    this.cancellation = cancellation;
     this.messages = messages;
   }
 
@@ -33,6 +36,7 @@ final class CopyDataReader extends InputStream {
 
   private boolean awaitData() throws IOException {
     while (!data.hasRemaining() && !isDone) {
+      messages.awaitMessage(cancellation);
       FrontendMessage message = messages.takeMessage();
       switch (message.getType()) {
         case 'd' -> data = ByteBuffer.wrap(message.readRemainingBytes());

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.sql.session.MemoryAccount;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -12,6 +13,7 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ final class MessageQueue implements AutoCloseable {
   private final BlockingQueue<Optional<FrontendMessage>> messages = new LinkedBlockingQueue<>();
   private final Semaphore freeBytes = new Semaphore(READ_AHEAD_BYTE_COUNT);
   private final MemoryAccount memory;
+  private volatile CompletableFuture<Boolean> nextArrival = new CompletableFuture<>();
   private volatile boolean isClosed;
   private volatile @Nullable QueryException fatalError;
   private @Nullable FrontendMessage peekedMessage;
@@ -68,7 +71,7 @@ final class MessageQueue implements AutoCloseable {
         if (body.length < length) {
           throw new EOFException();
         }
-        messages.add(Optional.of(new FrontendMessage(type, body)));
+        addMessage(Optional.of(new FrontendMessage(type, body)));
         socket.setReadTimeout(Duration.ZERO);
       }
     } catch (QueryException failure) {
@@ -77,7 +80,7 @@ final class MessageQueue implements AutoCloseable {
         discardInput(socket);
       }
     } finally {
-      messages.add(Optional.empty());
+      addMessage(Optional.empty());
     }
   }
 
@@ -94,7 +97,24 @@ final class MessageQueue implements AutoCloseable {
   /** Makes {@link #takeMessage} throw {@code error} after the messages that have arrived. */
   void endWithError(QueryError error) {
     fatalError = new QueryException(error);
-    messages.add(Optional.empty());
+    addMessage(Optional.empty());
+  }
+
+  private void addMessage(Optional<FrontendMessage> message) {
+    messages.add(message);
+    nextArrival.complete(true);
+  }
+
+  /** Blocks until {@link #hasMessage}. Throws the reason of {@code cancellation} in any case. */
+  void awaitMessage(CancellationToken cancellation) {
+    cancellation.throwIfCancelled();
+    while (!hasMessage()) {
+      var arrival = new CompletableFuture<Boolean>();
+      nextArrival = arrival;
+      if (!hasMessage()) {
+        cancellation.await(arrival);
+      }
+    }
   }
 
   /**

@@ -4,6 +4,7 @@ import com.google.common.collect.MapMaker;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.postgres.MessageWriter;
 import io.crosswind.server.query.ResultColumn;
@@ -152,6 +153,9 @@ final class QueryProtocol {
       case 'H' -> {
         // The client may pause now, and the pause must not count as query time.
         isRequestOpen = false;
+        if (!messages.hasMessage()) {
+          activity.pauseRequest();
+        }
         writer.flush();
       }
       case 'F' ->
@@ -333,10 +337,11 @@ final class QueryProtocol {
         : new CopyTextWriter(writer, portal.getColumns(), copy.options(), responseWriter);
   }
 
-  private InputStream openCopyData(int columnCount, boolean isBinary) {
+  private InputStream openCopyData(
+      int columnCount, boolean isBinary, CancellationToken cancellation) {
     writeCopyResponse('G', columnCount, isBinary);
     writer.flush();
-    return new CopyDataReader(messages);
+    return new CopyDataReader(messages, cancellation);
   }
 
   private void writeCopyResponse(char type, int columnCount, boolean isBinary) {

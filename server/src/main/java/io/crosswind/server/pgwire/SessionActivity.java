@@ -6,6 +6,7 @@ import io.crosswind.server.activity.SessionRegistry;
 import io.crosswind.server.query.SessionReport;
 import io.crosswind.server.security.User;
 import io.crosswind.server.sql.session.Session;
+import io.crosswind.server.sql.session.TransactionStatus;
 import java.time.Instant;
 
 /** One session in the registry. Only the session's thread changes its state. */
@@ -58,9 +59,21 @@ final class SessionActivity implements SessionRegistry.LocalSession {
   }
 
   void finishRequest() {
+    enterIdleState(session.getStatus());
+  }
+
+  /** After Flush, the client may pause for any time within its implicit transaction. */
+  void pauseRequest() {
+    TransactionStatus status = session.getStatus();
+    if (!isIdle()) {
+      enterIdleState(status == TransactionStatus.IDLE ? TransactionStatus.IN_BLOCK : status);
+    }
+  }
+
+  private void enterIdleState(TransactionStatus status) {
     SessionReport.Activity last = activity;
     String state =
-        switch (session.getStatus()) {
+        switch (status) {
           case IDLE -> "idle";
           case IN_BLOCK -> "idle in transaction";
           case FAILED -> "idle in transaction (aborted)";

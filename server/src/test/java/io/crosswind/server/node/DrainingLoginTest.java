@@ -66,6 +66,22 @@ class DrainingLoginTest {
   }
 
   @Test
+  void clientThatIdlesAfterFlushDoesNotDelayAStop() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1);
+        var client = new RawClient(cluster.getNode(0).sqlPort())) {
+      client.sendStartup(3 << 16, "user", "root", "database", "crosswind");
+      client.readResponses();
+      client.addParse("", "TABLE customers").addMessage('H').readResponsesUntil('1');
+
+      CompletableFuture<?> stop =
+          CompletableFuture.runAsync(() -> cluster.stopNode(0), Thread::startVirtualThread);
+
+      // limits.drain_timeout_ms is 20 s.
+      assertThat(stop).succeedsWithin(Duration.ofSeconds(19));
+    }
+  }
+
+  @Test
   void restartedNodeRefusesNoQueryBeforeItHasHadTimeToJoin() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(3)) {
       List.of(1, 2).forEach(cluster::stopNode);

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Exports of 38 MB of compressed rows, through two nodes that can spill 19 MB each. */
 class PausedExportTest {
@@ -103,9 +102,6 @@ class PausedExportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "later branches go on once the current one has been silent for 30 s",
-      withExceptions = AssertionError.class)
   void pausesALaterBranchBehindOneThatIsSilentForLong() {
     assertThat(
             runExport(

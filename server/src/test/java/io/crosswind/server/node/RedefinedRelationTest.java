@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.crosswind.server.http.ApiClient;
+import io.crosswind.server.pgwire.RawClient;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Another node takes a query over after its views or tables were redefined. */
 class RedefinedRelationTest {
@@ -247,6 +249,43 @@ class RedefinedRelationTest {
 
       assertThat(client.getPath(client.waitForQuery(submission) + "/results").body())
           .containsAnyOf("its rows may have moved", "[[\"3\"]]");
+    }
+  }
+
+  /** A query can also wait between its analysis and its attempt in a queue for planning. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void queryThatWasAnalyzedBeforeAMoveMissesNoRow(boolean sendsSync) throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1);
+        var client = new RawClient(cluster.getNode(0).sqlPort());
+        PostgresConnection source = cluster.getSource().openConnection("sales")) {
+      source.executeScript(
+          "CREATE TABLE charges AS SELECT 3 AS n; CREATE TABLE moved AS TABLE charges");
+      String table = "- {name: fees, source: sales, table: %s}\n";
+      cluster.updateConfig(0, text -> addRelations(text, table.formatted("charges"), ""));
+      TestPostgres.waitUntil(() -> describeOutcome(cluster, "TABLE fees").equals("[3]"));
+      client.sendStartup(3 << 16, "user", "root", "database", "crosswind");
+      client.readResponses();
+      client.runQuery("BEGIN");
+      client.addParse("", "TABLE fees").addBind("early", "", false);
+      if (sendsSync) {
+        // Sync makes the later Execute a new submission.
+        client.synchronize();
+      } else {
+        client.sendBytes(new byte[0]);
+        TestPostgres.waitUntil(
+            () -> cluster.runQuery(0, "SELECT query FROM pg_stat_activity").contains("TABLE fees"));
+        Thread.sleep(500);
+      }
+
+      cluster.updateConfig(0, text -> addRelations(text, table.formatted("moved"), ""));
+      TestPostgres.waitUntil(
+          () -> describeOutcome(cluster, "EXPLAIN TABLE fees").contains("moved"));
+      Thread.sleep(2_100);
+      source.executeScript("DELETE FROM charges");
+
+      assertThat(String.join("\n", client.addMessage('E', "early", 0).synchronize()))
+          .containsAnyOf("E ERROR 40001", "C SELECT 1");
     }
   }
 

@@ -9,6 +9,7 @@ import io.crosswind.server.postgres.TestPostgres;
 import io.crosswind.server.sql.parser.StatementParser;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class ProtocolRobustnessTest {
@@ -190,6 +192,26 @@ class ProtocolRobustnessTest {
       TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 1);
     }
     TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsACopyThatWaitsForDataAtItsTimeoutOrCancellation(boolean isCancelled) throws IOException {
+    try (RawClient client = logIn();
+        RawClient other = logIn()) {
+      client.runQuery("CREATE TEMP TABLE upload (n integer)");
+      client.runQuery("SET statement_timeout = " + (isCancelled ? 0 : 3_000));
+      client.addMessage('Q', "COPY upload FROM STDIN").readResponsesUntil('G');
+      client.addMessage('d', "1\n".getBytes(StandardCharsets.UTF_8));
+      if (isCancelled) {
+        other.runQuery(
+            "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query = 'COPY upload FROM STDIN'");
+      }
+
+      assertThat(client.readResponses().getFirst()).startsWith("E ERROR 57014");
+
+      assertThat(client.addMessage('c').runQuery("TABLE upload")).contains("C SELECT 0<00>");
+    }
   }
 
   @Test

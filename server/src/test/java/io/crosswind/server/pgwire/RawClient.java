@@ -122,7 +122,7 @@ public final class RawClient implements AutoCloseable {
     return readResponsesUntil('Z');
   }
 
-  List<String> readResponsesUntil(char lastType) throws IOException {
+  public List<String> readResponsesUntil(char lastType) throws IOException {
     output.flush();
     List<String> responses = new ArrayList<>();
     for (int type = input.read(); type >= 0; type = input.read()) {

@@ -79,11 +79,13 @@ public final class InputConcatenator implements RowSource {
     }
   }
 
-  /** A wait for this operator's own consumer is no stall. */
+  /** A wait for this operator's own consumer, or for an input that is at work, is no stall. */
   private void releaseOnStall(
       List<SpoolLease> leases, AtomicBoolean hasProgressed, CompletableFuture<Boolean> partEnd) {
     while (!Timeouts.completeOnTimeout(partEnd.copy(), false, stallTimeout).join()) {
-      if (context.getFlow().outputs().stream().anyMatch(each -> each.findBackpressure() != null)) {
+      if (context.getFlow().isInputActive().getAsBoolean()
+          || context.getFlow().outputs().stream()
+              .anyMatch(each -> each.findBackpressure() != null)) {
         hasProgressed.set(true);
       } else if (!hasProgressed.getAndSet(false)) {
         leases.forEach(SpoolLease::stopBackpressure);

@@ -62,6 +62,7 @@ final class Execution {
   private final RouteChanges routeChanges;
   private final PassMonitor passMonitor;
   private final StallDetector stallDetector;
+  private final UnionMonitor unionMonitor;
   private final CancellationToken retryCancellation = new CancellationToken();
   private volatile CancellationToken cancellation = new CancellationToken();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
@@ -107,6 +108,7 @@ final class Execution {
     routeChanges = new RouteChanges(runningPlan, services.telemetry());
     passMonitor = new PassMonitor(query, services);
     stallDetector = new StallDetector(graph, System.nanoTime());
+    unionMonitor = new UnionMonitor(graph, System.nanoTime());
     lateBinder = new LateBinder(graph, services.telemetry());
     reviewer = new PlanReviewer(query, graph, runningPlan, hedgeRace, services);
     recovery = new FailureRecovery(query, graph, runningPlan, dispatcher, retryBudget, services);
@@ -278,6 +280,11 @@ final class Execution {
     return graph.getProgress(System.nanoTime());
   }
 
+  /** See {@link StageGraph#mapReadStartNanos}. */
+  synchronized Map<String, Long> mapReadStartNanos() {
+    return graph.mapReadStartNanos(System.nanoTime());
+  }
+
   /** Simulates the rest of the current plan. */
   synchronized double predictRemainingSeconds() {
     return isStopped
@@ -363,6 +370,9 @@ final class Execution {
           runningPlan.releaseHeldStages();
         }
         runningPlan.cancelUnneededStages();
+        if (recovery.hasReleasedRows() && unionMonitor.updateUnions(System.nanoTime())) {
+          runningPlan.dispatchStages();
+        }
         if (!reports.isEmpty() && graph.isPlanReported()) {
           planCompletion.complete(true);
         }

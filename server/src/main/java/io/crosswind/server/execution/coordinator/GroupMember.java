@@ -14,6 +14,7 @@ import io.crosswind.server.execution.worker.DeliveryBudget;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.SnapshotReport;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -174,6 +175,11 @@ final class GroupMember implements QueryWork {
         .findRun()
         .map(run -> run.execution().getProgress())
         .orElse(ExecutionProgress.NOT_STARTED);
+  }
+
+  @Override
+  public Map<String, Long> mapReadStartNanos() {
+    return group.findRun().map(run -> run.execution().mapReadStartNanos()).orElse(Map.of());
   }
 
   @Override

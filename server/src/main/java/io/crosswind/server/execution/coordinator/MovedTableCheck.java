@@ -1,59 +1,70 @@
 package io.crosswind.server.execution.coordinator;
 
-import io.crosswind.planner.schema.TableName;
+import io.crosswind.server.catalog.CatalogService;
+import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.config.PinnedTable;
 import io.crosswind.server.config.TableConfig;
-import io.crosswind.server.query.StageReport;
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fails a running query that reads the old tables of an edited entry in a snapshot that may be
  * newer than the edit. See journal/bugs/bug-takeover-moved-rows.md. For one thread at a time.
  */
 final class MovedTableCheck {
-  /** A source's first stage may start this long after the submission, which preceded the edit. */
-  private static final double MAX_START_MILLIS = 2_000;
+  /**
+   * A source's first stage may start this long after the submission or the edit, whichever is
+   * first.
+   */
+  private static final long MAX_START_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private final ClusterConfig submissionConfig;
-  private ClusterConfig comparedConfig;
+  private final QueryWork work;
+  private final CatalogService catalogService;
+
+  /** The entries with which the query was analyzed, which may be long before its execution. */
+  private final List<PinnedTable> pinnedTables;
+
+  private @Nullable ClusterConfig comparedConfig;
   private List<TableConfig> movedTables = List.of();
 
-  MovedTableCheck(ClusterConfig submissionConfig) {
-    this.submissionConfig = submissionConfig;
-    comparedConfig = submissionConfig;
+  MovedTableCheck(QueryWork work, List<PinnedTable> pinnedTables, CatalogService catalogService) {
+    this.work = work;
+    this.catalogService = catalogService;
+    this.pinnedTables = pinnedTables;
   }
 
   /** Must follow the arrival of each batch of the result, and of its end. Throws SQLSTATE 40001. */
   @SuppressWarnings("ReferenceEquality") // Each reload creates one instance, and equals is slow.
-  void checkSnapshots(ClusterConfig config, QueryWork work) {
+  void checkSnapshots(
+      ClusterConfig config, boolean isResultComplete, CancellationToken cancellation) {
     if (config != comparedConfig) {
       comparedConfig = config;
-      Set<TableName> names = work.getRequest().query().tables();
       movedTables =
-          submissionConfig.tables().stream()
-              .filter(table ->
-                  names.contains(new TableName("public", table.name())) && table.isMovedIn(config))
+          pinnedTables.stream()
+              .map(PinnedTable::table)
+              .filter(table -> !config.tables().contains(table) && table.isMovedIn(config))
               .toList();
     }
     if (movedTables.isEmpty()) {
       return;
     }
-    Map<String, Double> startMillisBySource = new HashMap<>();
-    for (StageReport stage : work.summarize().stages()) {
-      if (stage.isInFinalPlan() && stage.source() != null) {
-        double dispatchMillis = Objects.requireNonNullElse(stage.dispatchMs(), 0.0);
-        startMillisBySource.merge(
-            stage.source(), Math.max(dispatchMillis, stage.startMs() + stage.queueMs()), Math::min);
-      }
+    if (isResultComplete) {
+      // Only a stage's last report separates its wait for a connection from its execution.
+      var _ = cancellation.await(work.stopReading(null));
     }
+    Map<String, Long> startNanosBySource = work.mapReadStartNanos();
+    long receivedNanos = work.getRequest().receivedNanos();
     for (TableConfig table : movedTables) {
+      // The edit can precede the submission of a portal that was bound earlier.
+      long earliestNanos =
+          Math.min(receivedNanos, catalogService.findEditNanos(table).orElse(receivedNanos));
       if (table.partitions().stream()
-          .anyMatch(
-              each -> startMillisBySource.getOrDefault(each.source(), 0.0) > MAX_START_MILLIS)) {
+          .flatMap(each -> Stream.ofNullable(startNanosBySource.get(each.source())))
+          .anyMatch(startNanos -> startNanos - earliestNanos > MAX_START_DELAY_NANOS)) {
         throw table.createMoveFailure();
       }
     }

@@ -8,6 +8,7 @@ import io.crosswind.server.execution.worker.Assignment;
 import io.crosswind.server.query.QueryRequest;
 import io.crosswind.server.query.SnapshotReport;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,11 @@ sealed interface QueryWork permits GroupMember, CacheHit {
 
   default ExecutionProgress getProgress() {
     return ExecutionProgress.NOT_STARTED;
+  }
+
+  /** See {@link StageGraph#mapReadStartNanos}. */
+  default Map<String, Long> mapReadStartNanos() {
+    return Map.of();
   }
 
   /** Returns the passes of the plan, which its estimates may have added to the request. */

@@ -42,6 +42,8 @@ final class StageEntry {
   private StageProgress progress = StageProgress.DISPATCHED;
   private long reportedNanos = System.nanoTime();
   private long readyNanos = reportedNanos;
+  private long advanceNanos = reportedNanos;
+  private boolean isInputActive;
 
   /**
    * The idle seconds that the stage attained per second between its last two reports; before them,
@@ -75,10 +77,32 @@ final class StageEntry {
             Math.clamp(
                 (status.progress().attainedSeconds() - progress.attainedSeconds()) / seconds, 0, 1);
       }
-      progress = status.progress();
       reportedNanos = System.nanoTime();
+      if (status.progress().state() != progress.state()
+          || status.progress().rowCount() > progress.rowCount()
+          || getScanFraction(status.progress()) > getScanFraction(progress)) {
+        advanceNanos = reportedNanos;
+      }
+      progress = status.progress();
       readyNanos = status.readyNanos() - clockOffsetNanos;
     }
+  }
+
+  private static double getScanFraction(StageProgress stageProgress) {
+    StageProgress.ScanProgress scan = stageProgress.scan();
+    return scan == null ? 0 : scan.fraction();
+  }
+
+  /** Returns when a report last showed another state, more rows or more scanned pages. */
+  long getAdvanceNanos() {
+    return advanceNanos;
+  }
+
+  /** Returns whether that is a change. See {@link UnionMonitor}. */
+  boolean setInputActive(boolean isActive) {
+    boolean isChange = isActive != isInputActive;
+    isInputActive = isActive;
+    return isChange;
   }
 
   void adoptRun(AdoptableStages.Run run) {
@@ -218,7 +242,8 @@ final class StageEntry {
         maxInputRowCount,
         getAssumptions(catalog),
         listProofs(stage, proofsBySource),
-        IndependentStreams.listStreamIds(this));
+        IndependentStreams.listStreamIds(this),
+        isInputActive);
   }
 
   /** {@code catalog} is the same throughout an execution. */

@@ -294,6 +294,30 @@ final class StageGraph {
             .noneMatch(stream -> stream.producer.isFinished() && !stream.isComplete());
   }
 
+  /**
+   * Returns when the current plan has begun to read each source. Rows can overtake their stage's
+   * report, so a stage that is not known to have started counts as starting at {@code nowNanos}.
+   */
+  Map<String, Long> mapReadStartNanos(long nowNanos) {
+    Map<Site.Server, Long> nanosBySite = new HashMap<>();
+    for (StageEntry entry : planEntries) {
+      StageProgress progress = entry.getReportedProgress();
+      boolean hasRun = progress.state() == State.RUNNING || progress.executionSeconds() > 0;
+      // A stage that ends on an empty input takes no snapshot.
+      boolean isSkipped = entry.isFinished() && !hasRun && progress.queueSeconds() == 0;
+      if (entry.stage.site() instanceof Site.Server server && !isSkipped) {
+        long startNanos = entry.getReadyNanos() + (long) (1e9 * progress.queueSeconds());
+        nanosBySite.merge(
+            server,
+            hasRun || entry.isFinished() ? Math.max(entry.createdNanos, startNanos) : nowNanos,
+            Math::min);
+      }
+    }
+    Map<String, Long> nanosBySource = new HashMap<>();
+    nanosBySite.forEach((server, nanos) -> nanosBySource.merge(server.source(), nanos, Math::max));
+    return nanosBySource;
+  }
+
   /** Returns a line for each stage of the current plan, without SQL text or values. */
   String formatPlan() {
     return planEntries.stream()

@@ -122,6 +122,7 @@ public record Assignment(
    * @param maxInputRowCount the rows of one input above which the stage waits for a higher limit
    * @param proofs those of the query's partitions at the stage's source that it does not read
    * @param independentStreamIds the inputs of a concatenation that may pause for earlier ones
+   * @param isInputActive whether a stage is at work on the current input of a concatenation
    */
   public record StageTask(
       int number,
@@ -133,7 +134,8 @@ public record Assignment(
       long maxInputRowCount,
       StageAssumptions assumptions,
       List<PartitionProof> proofs,
-      List<Integer> independentStreamIds) {}
+      List<Integer> independentStreamIds,
+      boolean isInputActive) {}
 
   /**
    * A stream of a stage's projected output to {@code targetNode}, which may be this node.

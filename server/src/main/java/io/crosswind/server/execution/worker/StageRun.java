@@ -68,6 +68,7 @@ final class StageRun {
   private volatile ChangeListener onChange;
   private volatile @Nullable QueryError error;
   private volatile boolean isStarting = true;
+  private volatile boolean isInputActive;
 
   /** Hears that the stage has finished, has failed or has left its range of rows. */
   interface ChangeListener {
@@ -137,8 +138,10 @@ final class StageRun {
         : Optional.empty();
   }
 
-  void updateInputLimit(long maxRowCount) {
-    hold.updateLimit(maxRowCount);
+  /** Applies the parts of a task that a later assignment may change. */
+  void updateTask(Assignment.StageTask task) {
+    hold.updateLimit(task.maxInputRowCount());
+    isInputActive = task.isInputActive();
   }
 
   /** Returns whether the stage waits for its thread, or for a restart of the private PostgreSQL. */
@@ -460,7 +463,7 @@ final class StageRun {
               collations,
               context.user(),
               stage.work().expected().rowCount(),
-              new StageFlow(scope, inputLeases, List.of(output)));
+              new StageFlow(scope, inputLeases, List.of(output), () -> isInputActive));
       Runnable action =
           () -> {
             clock.markRunning();

@@ -183,9 +183,7 @@ final class WorkerExecution {
       scope.startReleasing();
     }
     newTasks.forEach(task -> getRun(task.number()).start());
-    assignment
-        .stages()
-        .forEach(task -> getRun(task.number()).updateInputLimit(task.maxInputRowCount()));
+    assignment.stages().forEach(task -> getRun(task.number()).updateTask(task));
     // After the new stages have joined their snapshots, so that a snapshot in use stays open.
     Set<Integer> assignedNumbers =
         assignment.stages().stream().map(Assignment.StageTask::number).collect(Collectors.toSet());

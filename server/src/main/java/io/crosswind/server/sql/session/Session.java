@@ -329,7 +329,11 @@ public final class Session implements AutoCloseable {
           case Statement.TableWrite write ->
               Optional.of(
                   tableWriter.executeWrite(
-                      write, portal, rows -> sendRows(portal, Long.MAX_VALUE, rows), copySource));
+                      write,
+                      portal,
+                      rows -> sendRows(portal, Long.MAX_VALUE, rows),
+                      copySource,
+                      request));
           case Statement.ViewWrite write ->
               Optional.of(viewWriter.get().executeWrite(write, portal, transaction, request));
           case Statement.Empty _ -> Optional.of("");

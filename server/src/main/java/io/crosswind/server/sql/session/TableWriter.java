@@ -7,6 +7,7 @@ import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.UserType;
 import io.crosswind.planner.schema.ValueType;
+import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.lexer.SqlFragment;
 import io.crosswind.server.lexer.SqlLexer;
 import io.crosswind.server.lexer.SqlToken;
@@ -101,7 +102,8 @@ final class TableWriter {
       Statement.TableWrite statement,
       Portal portal,
       Consumer<RowSink> queryRows,
-      CopySource copySource) {
+      CopySource copySource,
+      CancellationToken cancellation) {
     return switch (statement) {
       case Statement.CreateTable create -> {
         if (shouldCreate(create.table(), create)) {
@@ -126,7 +128,7 @@ final class TableWriter {
       }
       case Statement.TruncateTables truncate -> truncateTables(truncate);
       case Statement.ChangeTable change -> changeTable(change, List.of(portal)).getFirst();
-      case Statement.CopyFrom copy -> copyRows(copy, portal, copySource);
+      case Statement.CopyFrom copy -> copyRows(copy, portal, copySource, cancellation);
       case Statement.DropIndexes drop -> dropIndexes(drop);
       case Statement.DropTables drop -> dropTables(drop);
       case Statement.DiscardTables discard -> {
@@ -383,22 +385,18 @@ final class TableWriter {
     return outcome.commandTags();
   }
 
-  private String copyRows(Statement.CopyFrom copy, Portal portal, CopySource source) {
+  private String copyRows(
+      Statement.CopyFrom copy, Portal portal, CopySource source, CancellationToken cancellation) {
     TemporaryTable table = getTable(copy.table(), copy);
-    InputStream input =
-        source.openData(
-            copy.columnCount() > 0
-                ? copy.columnCount()
-                : table.columns().size() - table.schema().generatedColumns().size(),
-            copy.isBinary());
+    int columnCount =
+        copy.columnCount() > 0
+            ? copy.columnCount()
+            : table.columns().size() - table.schema().generatedColumns().size();
     try (MemoryAccount memory = memoryAccounts.get()) {
-      long startNanos = System.nanoTime();
-      byte[] data = memory.readBytes(input, TableRowCollector.MAX_BYTE_COUNT + 1);
-      long timeoutMillis = transaction.getParameters().getTimeoutMillis();
-      if (timeoutMillis > 0 && System.nanoTime() - startNanos > timeoutMillis * 1_000_000) {
-        throw new QueryException(
-            SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
-      }
+      byte[] data =
+          cancellation.runWithStatementTimeout(
+              transaction.getParameters().getTimeoutMillis(),
+              token -> readCopyData(source.openData(columnCount, copy.isBinary(), token), memory));
       TableRowCollector.checkSize(data.length);
       // Spreadsheets save a byte order mark, which PostgreSQL would take for a part of the first
       // value.
@@ -431,6 +429,12 @@ final class TableWriter {
                     table, UtilityExpressions.listCopyConditions(copy.text().sql()));
             return storeInsert(outcome, memory);
           });
+    }
+  }
+
+  private static byte[] readCopyData(InputStream input, MemoryAccount memory) {
+    try {
+      return memory.readBytes(input, TableRowCollector.MAX_BYTE_COUNT + 1);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

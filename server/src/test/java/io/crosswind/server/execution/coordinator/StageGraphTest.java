@@ -57,6 +57,22 @@ class StageGraphTest {
   }
 
   @Test
+  void unreportedStageHasBegunItsReadNowAndASkippedOneNever() {
+    adoptPlan(keys, lookup, join);
+    long nowNanos = System.nanoTime() + 5_000_000_000L;
+    assertThat(graph.mapReadStartNanos(nowNanos))
+        .isEqualTo(Map.of("crm", nowNanos, "orders", nowNanos));
+
+    StageEntry first = graph.getStage(1);
+    var running = new StageProgress(StageProgress.State.RUNNING, 0, 0, 0, 1, 0, 0);
+    first.applyStatus(new WorkerReport.StageStatus(1, running, first.createdNanos, null), 0);
+    finishStage(2);
+
+    assertThat(graph.mapReadStartNanos(nowNanos))
+        .isEqualTo(Map.of("crm", first.createdNanos + 1_000_000_000));
+  }
+
+  @Test
   void cancelledStageGetsNewNumberWhenItIsNeededAgain() {
     adoptPlan(keys, lookup, join);
     adoptPlan(keys);
