@@ -214,6 +214,17 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void chargesTheStoredCopiesOfRestartsAndTakeovers() {
+    Plan localExport = createPlan(CRM, 0.001, 1e6);
+    for (int index = 0; index < 20; index++) {
+      reservations.add(admission.reserveQuery("ann", localExport, /* isStored= */ true));
+    }
+
+    assertThatThrownBy(() -> admission.admitReader("ann", localExport, /* isStored= */ true))
+        .hasMessageContaining("link from \"us\" to \"eu\"");
+  }
+
+  @Test
   void refusesBeforePlanningOnceTheRecentPlansOfTheShapeWouldBeRefused() {
     Plan plan = createPlan(ORDERS, 0.25, 100);
     assertThatThrownBy(() -> admitTypicalPlans(plan, 100)).isInstanceOf(QueryException.class);

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A lock at the source blocks a first query. The equal ones after it form one group, which starts
@@ -237,6 +238,19 @@ class SharedQueryTest {
 
   @Test
   void everyMemberIsFinishedAfterItsCoordinatorFails() throws Exception {
+    assertThat(takeOverMembers()).allMatch(report -> report.contains("\"attempt\":2"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the workers release a shared execution with its coordinator",
+      withExceptions = AssertionError.class)
+  void takeoverAdoptsTheStagesOfASharedExecution() throws Exception {
+    assertThat(takeOverMembers()).allMatch(report -> report.contains("adopted the stages"));
+  }
+
+  /** Fails the coordinator of five members, checks their results, and returns their reports. */
+  private List<String> takeOverMembers() throws Exception {
     try (TestCluster nodes = TestCluster.startUnshared(3);
         var coordinator = new ApiClient(nodes, 2, "root", "");
         var survivor = new ApiClient(nodes, 0, "root", "");
@@ -261,6 +275,7 @@ class SharedQueryTest {
         assertThat(survivor.getPath(survivor.waitForQuery(query) + "/results").body())
             .contains("[[\"40000\",\"800020000\"]]");
       }
+      return queries.stream().map(query -> survivor.getPath(getPath(query)).body()).toList();
     }
   }
 

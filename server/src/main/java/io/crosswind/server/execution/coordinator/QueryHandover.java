@@ -56,7 +56,8 @@ final class QueryHandover {
     }
     boolean isCausedByNode =
         error.sqlState().equals(SqlState.DISK_FULL)
-            || (services.membership().findDrainReason().isPresent()
+            || ((services.membership().findDrainReason().isPresent()
+                    || !services.catalogService().isLoaded())
                 && NODE_ERROR_CLASSES.contains(error.sqlState().substring(0, 2)));
     return isCausedByNode
         && report.attempt() < QueryTakeover.MAX_ATTEMPT

@@ -2,7 +2,9 @@ package io.crosswind.server.execution.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.common.reflect.Reflection;
 import io.crosswind.planner.cost.AssumedConditions;
 import io.crosswind.planner.cost.Backlog;
 import io.crosswind.planner.cost.ClusterCostModel;
@@ -13,13 +15,19 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.error.UnreachableSource;
 import io.crosswind.planner.plan.ExecutionProgress;
+import io.crosswind.planner.plan.Input;
+import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.plan.Plan;
 import io.crosswind.planner.plan.Projection;
+import io.crosswind.planner.plan.Site;
+import io.crosswind.planner.plan.Stage;
+import io.crosswind.planner.plan.WorkEstimate;
 import io.crosswind.planner.request.PlannerOptions;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.schema.SessionSettings;
 import io.crosswind.server.admission.Reservation;
 import io.crosswind.server.catalog.TestNode;
+import io.crosswind.server.cluster.membership.Membership;
 import io.crosswind.server.exchange.Exchange;
 import io.crosswind.server.execution.worker.Assignment;
 import io.crosswind.server.postgres.TestPostgres;
@@ -30,7 +38,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -186,6 +196,81 @@ class ExecutionLivenessTest {
     }
   }
 
+  @Test
+  void countsASuspectedNodeAsLostOnlyUntilItAnswersAgain() {
+    Set<String> suspectedNodes = new HashSet<>();
+    List<Assignment> assignments = new ArrayList<>();
+    CoordinatorServices stubs = stubCluster(suspectedNodes, assignments);
+    var graph = new StageGraph("n0");
+    var dispatcher =
+        new Dispatcher(1, CONTEXT, Map.of(), stubs, node.getCoordinator().getReportRouter());
+    PlannedQuery query = planQuery("SELECT DISTINCT id FROM a.orders");
+    var distinct = new Operation.Evaluate(query.request().query().relation());
+    WorkEstimate work = query.plan().stages().getLast().work();
+    for (String worker : List.of("n1", "n2", "n3")) {
+      Stage stage = Stage.create(new Site.Node(worker, 0), distinct, List.of(), 1, work);
+      var plan =
+          new Plan(
+              List.of(stage),
+              new Input(
+                  List.of(stage.id()),
+                  Projection.ofAllColumns(1),
+                  query.plan().result().types(),
+                  false,
+                  List.of()));
+      graph.adoptPlan(plan, query.prediction());
+      assertThat(dispatcher.dispatchPlan(graph, query.request().query().catalog(), true)).isTrue();
+      suspectedNodes.clear();
+      suspectedNodes.add(worker);
+      assertThat(dispatcher.markLost(worker)).isTrue();
+      dispatcher.markOnlySuspected(worker);
+      dispatcher.removeLostNodes().forEach(graph::discardNode);
+    }
+    dispatcher.releaseWorkers();
+
+    assertThat(assignments)
+        .extracting(
+            each -> each.context().hasLostNode(), each -> each.context().hasLostSecondNode())
+        .containsExactly(tuple(false, false), tuple(true, false), tuple(true, false));
+  }
+
+  /** Returns services whose other nodes are alive, and only collect their assignments. */
+  private static CoordinatorServices stubCluster(
+      Set<String> suspectedNodes, List<Assignment> assignments) {
+    Exchange exchange =
+        Reflection.newProxy(
+            Exchange.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("send") && arguments[1] instanceof Assignment sent) {
+                assignments.add(sent);
+              }
+              return null;
+            });
+    Membership membership =
+        Reflection.newProxy(
+            Membership.class,
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "isAlive" -> true;
+                  case "isSuspected" -> suspectedNodes.contains((String) arguments[0]);
+                  default -> method.invoke(services.membership(), arguments);
+                });
+    return new CoordinatorServices(
+        services.config(),
+        exchange,
+        membership,
+        services.queryLog(),
+        services.resultStore(),
+        services.catalogService(),
+        services.localDatabase(),
+        services.timeZones(),
+        services.nodeCompatibility(),
+        services.telemetry(),
+        services.admission(),
+        services.worker(),
+        services.hedgeBudget());
+  }
+
   private static Plan rejectSearch() {
     throw new AssertionError("no retry was expected");
   }
@@ -202,17 +287,10 @@ class ExecutionLivenessTest {
 
   private static PlannedQuery planQuery(String sql) {
     // A seed turns reviews off, so only a retry searches.
+    var options = new PlannerOptions(Set.of(), 1, false);
     var origin =
         new ClientQuery(
-            USER,
-            sql,
-            List.of(),
-            List.of(),
-            SETTINGS,
-            new PlannerOptions(Set.of(), 1, false),
-            0,
-            List.of(),
-            System.nanoTime());
+            USER, sql, List.of(), List.of(), SETTINGS, options, 0, List.of(), System.nanoTime());
     var request =
         new QueryRequest(
             origin,
