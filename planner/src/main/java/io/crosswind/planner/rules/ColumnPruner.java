@@ -67,7 +67,7 @@ final class ColumnPruner {
   }
 
   /**
-   * @param keepsNestedOrder whether a needed order includes the sorts inside LATERAL and UNION ALL
+   * @param keepsNestedOrder whether a needed order includes the sorts inside joins and UNION ALL
    */
   ColumnPruner(boolean keepsNestedOrder) {
     this.keepsNestedOrder = keepsNestedOrder;
@@ -191,7 +191,7 @@ final class ColumnPruner {
       return pruneSubtree(join.left(), needsOrder);
     }
     Scalar condition = ((Join) markUses(join)).condition();
-    boolean keepsOrder = needsOrder && Relations.isDependent(join);
+    boolean keepsOrder = needsOrder && (keepsNestedOrder || Relations.isDependent(join));
     // The right input may use columns of the left one.
     Relation right = pruneSubtree(join.right(), keepsOrder && keepsNestedOrder);
     return new Join(join.kind(), pruneSubtree(join.left(), keepsOrder), right, condition);

@@ -115,6 +115,8 @@ public final class Normalizer {
       applyRule(
           "SortUnionResult",
           each -> SortKeyPropagator.sortUnionResult(each, isTopLevelUnion, constraints, allocator));
+      applyRule(
+          "SortJoinResult", each -> SortKeyPropagator.sortJoinResult(each, constraints, allocator));
     }
     if (isFallback) {
       applyRule(Rule.ofOperators("AddConditionBarriers", LateConditions::addBarrier));

@@ -40,12 +40,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,8 +71,12 @@ final class SortKeyPropagator {
 
   private final Constraints constraints;
   private final VariableAllocator allocator;
-  private final BiPredicate<Relation, SortedRows> needsKeys;
+  private final boolean addsAllKeys;
   private final Map<Integer, SortedRows> definitionsByTableId = new HashMap<>();
+
+  /** Scans share the joins of a common table, so a search without this takes exponential time. */
+  private final IdentityHashMap<Join, Boolean> sortedFlagsByJoin = new IdentityHashMap<>();
+
   private boolean hasAddedKeys;
 
   /** Null unless the keys are for the rows of the result. Every UNION ALL has keys then. */
@@ -92,27 +97,18 @@ final class SortKeyPropagator {
     }
   }
 
+  /** {@code addsAllKeys} also adds the keys of an order that no plan would lose. */
   private SortKeyPropagator(
-      Constraints constraints,
-      VariableAllocator allocator,
-      BiPredicate<Relation, SortedRows> needsKeys) {
+      Constraints constraints, VariableAllocator allocator, boolean addsAllKeys) {
     this.constraints = constraints;
     this.allocator = allocator;
-    this.needsKeys = needsKeys;
+    this.addsAllKeys = addsAllKeys;
   }
 
-  /** Adds the keys of each order that passes a LATERAL join, a subquery's operator or UNION ALL. */
+  /** Adds the keys of each order that passes a join, a subquery's operator or UNION ALL. */
   static Relation propagateKeys(
       Relation root, Constraints constraints, VariableAllocator allocator) {
-    var propagator =
-        new SortKeyPropagator(
-            constraints,
-            allocator,
-            (consumer, input) ->
-                input.mayLoseOrder()
-                    // With sort keys, these streaming operators read their whole input.
-                    && (!(consumer instanceof Limit || consumer instanceof Window)
-                        || isMaterialized(Relations.listInputs(consumer).getFirst())));
+    var propagator = new SortKeyPropagator(constraints, allocator, /* addsAllKeys= */ false);
     Relation rewritten = propagator.rewriteSubtree(root);
     return propagator.hasAddedKeys ? rewritten : root;
   }
@@ -120,7 +116,7 @@ final class SortKeyPropagator {
   /** Adds the keys of any known order of the input. The result may have further columns. */
   static Relation addInputKeys(
       Relation operator, Constraints constraints, VariableAllocator allocator) {
-    return new SortKeyPropagator(constraints, allocator, (_, _) -> true).addKeys(operator);
+    return new SortKeyPropagator(constraints, allocator, /* addsAllKeys= */ true).addKeys(operator);
   }
 
   /**
@@ -137,12 +133,94 @@ final class SortKeyPropagator {
     if (!unions.followsUnion(root) || !(isTopLevelUnion || unions.hasSortedBranch(root))) {
       return root;
     }
-    var propagator = new SortKeyPropagator(constraints, allocator, (_, _) -> false);
+    var propagator = new SortKeyPropagator(constraints, allocator, /* addsAllKeys= */ false);
     propagator.resultUnions = unions;
     SortedRows rows = propagator.deriveKeys(root);
     return Relations.project(
         rows.mayLoseOrder() ? new Sort(rows.relation(), rows.keys()) : rows.relation(),
         root.columns());
+  }
+
+  /** Sorts a result that comes from a join by the keys of the join's sorted input. */
+  static Relation sortJoinResult(
+      Relation root, Constraints constraints, VariableAllocator allocator) {
+    var propagator = new SortKeyPropagator(constraints, allocator, /* addsAllKeys= */ false);
+    Relation sorted = propagator.sortJoinRows(root);
+    return propagator.hasAddedKeys ? sorted : root;
+  }
+
+  private Relation sortJoinRows(Relation relation) {
+    if (relation instanceof With(int tableId, var definition, var body)) {
+      SortedRows sorted = deriveKeys(definition);
+      definitionsByTableId.put(tableId, sorted);
+      return createWith(tableId, sorted, sortJoinRows(body));
+    }
+    if (!followsSortedJoin(relation)) {
+      return relation;
+    }
+    SortedRows rows = deriveKeys(relation);
+    hasAddedKeys = !rows.keys().isEmpty();
+    return hasAddedKeys
+        ? Relations.project(new Sort(rows.relation(), rows.keys()), relation.columns())
+        : relation;
+  }
+
+  private boolean needsKeys(Relation consumer, SortedRows input) {
+    Relation rows = Relations.listInputs(consumer).getFirst();
+    return addsAllKeys
+        || (input.mayLoseOrder()
+            // With sort keys, these streaming operators read their whole input.
+            && (!(consumer instanceof Limit || consumer instanceof Window)
+                || isMaterialized(rows)
+                || followsSortedJoin(rows)));
+  }
+
+  private boolean followsSortedJoin(Relation relation) {
+    return findOrderOrigin(relation) instanceof Join join
+        && !Relations.isDependent(join)
+        && findSortedInputIndex(join).isPresent();
+  }
+
+  /** Returns the first input of {@code join} that has an ORDER BY and is in every output row. */
+  private OptionalInt findSortedInputIndex(Join join) {
+    if (join.kind() != JoinKind.FULL && isSorted(join.left())) {
+      return OptionalInt.of(0);
+    }
+    return join.kind() == JoinKind.INNER && isSorted(join.right())
+        ? OptionalInt.of(1)
+        : OptionalInt.empty();
+  }
+
+  private boolean isSorted(Relation relation) {
+    return switch (findOrderOrigin(relation)) {
+      case Sort _ -> true;
+      case Limit limit -> !hasAtMostOneRow(limit);
+      case Join join -> hasSortedInput(join);
+      default -> false;
+    };
+  }
+
+  private boolean hasSortedInput(Join join) {
+    Boolean result = sortedFlagsByJoin.get(join);
+    if (result == null) {
+      result = findSortedInputIndex(join).isPresent();
+      sortedFlagsByJoin.put(join, result);
+    }
+    return result;
+  }
+
+  /** Skips the operators that keep the order of their input. */
+  private Relation findOrderOrigin(Relation relation) {
+    return switch (relation) {
+      case Filter _, With _ -> findOrderOrigin(Relations.listInputs(relation).getLast());
+      case Project project when !project.returnsSets() -> findOrderOrigin(project.input());
+      case Limit limit when limit.order().isEmpty() -> findOrderOrigin(limit.input());
+      case CommonTableScan scan -> {
+        SortedRows definition = definitionsByTableId.get(scan.tableId());
+        yield definition == null ? scan : findOrderOrigin(definition.relation());
+      }
+      default -> relation;
+    };
   }
 
   private Relation rewriteSubtree(Relation relation) {
@@ -214,7 +292,7 @@ final class SortKeyPropagator {
             ? aggregate.keys()
             : List.of();
     SortedRows input = deriveKeys(Relations.listInputs(operator).getFirst(), commonKeys);
-    if (input.keys().isEmpty() || !needsKeys.test(operator, input)) {
+    if (input.keys().isEmpty() || !needsKeys(operator, input)) {
       return operator;
     }
     hasAddedKeys = true;
@@ -243,7 +321,7 @@ final class SortKeyPropagator {
   /** Sort keys of its own would change which rows of {@code window} are peers. */
   private Relation sortInput(Window window) {
     SortedRows input = deriveKeys(window.input());
-    if (!input.mayLoseOrder() || !needsKeys.test(window, input)) {
+    if (!input.mayLoseOrder() || !needsKeys(window, input)) {
       return window;
     }
     hasAddedKeys = true;
@@ -331,6 +409,7 @@ final class SortKeyPropagator {
           case TableFunction _ -> numberRows(relation);
           case Values values when values.rows().size() > 1 -> numberRows(values);
           case Join join when Relations.isDependent(join) -> deriveJoinKeys(join, groupKeys);
+          case Join join -> inheritJoinKeys(join);
           case SetOperation union when union.operator() == SetOperator.UNION_ALL ->
               deriveUnionKeys(union);
           case CommonTableScan scan -> {
@@ -426,6 +505,18 @@ final class SortKeyPropagator {
             .map(key -> replaceVariable(key, columns.get(definedColumns.indexOf(key.variable()))))
             .toList(),
         definition.mayLoseOrder());
+  }
+
+  /** Returns the order of a join whose sorted input is the outer one. */
+  private SortedRows inheritJoinKeys(Join join) {
+    OptionalInt index = findSortedInputIndex(join);
+    if (index.isEmpty()) {
+      return SortedRows.ofUnordered(join);
+    }
+    List<Relation> inputs = new ArrayList<>(Relations.listInputs(join));
+    SortedRows sorted = deriveKeys(inputs.get(index.getAsInt()));
+    inputs.set(index.getAsInt(), sorted.relation());
+    return new SortedRows(Relations.withInputs(join, inputs), sorted.keys(), true);
   }
 
   /** Returns the order of a nested loop. A row number separates tied outer rows. */

@@ -8,7 +8,6 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Orders that SQL does not promise, but that PostgreSQL keeps. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -45,9 +44,16 @@ class SubqueryOrderTest {
 
   /** PostgreSQL keeps this order only if it chooses the sorted subquery as the outer input. */
   @Test
-  @ExpectedToFail(value = "a join has no order", withExceptions = AssertionError.class)
   void keepsTheOrderAcrossAJoin() {
     compareOrderedRows(JOIN_SQL);
+  }
+
+  @Test
+  void keepsTheOrderOfTheFinalRowsAcrossAJoin() {
+    String join = " SELECT s.id, a.id FROM s LEFT JOIN sorted_accounts a ON a.id = account_id";
+    String rows = "(SELECT id, account_id FROM sorted_scans ORDER BY score DESC LIMIT 200)";
+    compareOrderedRows("WITH s AS " + rows + join);
+    compareOrderedRows("WITH s AS " + rows + join + " WHERE s.id > (SELECT min(id) FROM s)");
   }
 
   @Test

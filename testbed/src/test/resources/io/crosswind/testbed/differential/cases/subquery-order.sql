@@ -104,3 +104,11 @@ SELECT array_agg(id) FROM (SELECT id FROM (SELECT * FROM sorted_scans ORDER BY s
 -- many plans
 SELECT id FROM generate_series(3, 3) k, LATERAL (SELECT id FROM sorted_scans WHERE id > k ORDER BY score DESC) q LIMIT 2;
 SELECT id, (SELECT n FROM unnest(ARRAY[id * 17, id, id * 5]) n WHERE (SELECT count(*) FROM sorted_scans s WHERE s.id = n) > 0 LIMIT 1) FROM sorted_accounts;
+
+-- A join keeps the order of its sorted input.
+-- many plans
+SELECT array_agg(s.id) FROM (SELECT * FROM sorted_scans ORDER BY score DESC) s LEFT JOIN sorted_accounts a ON a.id = account_id AND a.id > 3 WHERE a.id IS NULL;
+SELECT s.id, a.id, row_number() OVER () FROM sorted_accounts a JOIN (SELECT * FROM sorted_scans ORDER BY score DESC) s ON a.id = account_id;
+SELECT s.id, a.id, b.id FROM (SELECT * FROM sorted_scans ORDER BY score DESC) s LEFT JOIN sorted_accounts a ON a.id = account_id LEFT JOIN sorted_accounts b ON b.id = a.id + 1 LIMIT 5;
+WITH s AS MATERIALIZED (SELECT id, account_id FROM sorted_scans ORDER BY score DESC LIMIT 90)
+SELECT string_agg(s.id || ':' || a.id, ','), (SELECT count(*) FROM s) FROM s JOIN sorted_accounts a ON a.id = account_id;
