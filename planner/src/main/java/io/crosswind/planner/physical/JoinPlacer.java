@@ -8,6 +8,7 @@ import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Filter;
 import io.crosswind.planner.algebra.Relation.Join;
 import io.crosswind.planner.algebra.Relation.JoinKind;
+import io.crosswind.planner.algebra.Relation.Project;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar;
 import io.crosswind.planner.algebra.Scalar.ArrayComparison;
@@ -27,16 +28,20 @@ import io.crosswind.planner.dataflow.Routing;
 import io.crosswind.planner.dataflow.Task;
 import io.crosswind.planner.dataflow.Timeline;
 import io.crosswind.planner.dialect.Dialect.ParameterUse;
+import io.crosswind.planner.plan.JoinKeys;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.request.ForcedMechanism;
 import io.crosswind.planner.request.Rewrite;
 import io.crosswind.planner.transfer.KeyFilter;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses where the join of two datasets runs, and which rows move there. */
@@ -99,6 +104,10 @@ final class JoinPlacer {
             Dataflow.createPlaceholder(left),
             Dataflow.createPlaceholder(right),
             Scalars.conjoin(conditions));
+    Dataset hashed = placeWithComputedKeys(key, join, left, right, outputFraction);
+    if (hashed != null) {
+      return hashed;
+    }
     builder.lineage.recordJoin(kind, left, right, conditions);
     Dataset divisible = partitionForPasses(key, join, left, right);
     if (divisible != null) {
@@ -143,6 +152,62 @@ final class JoinPlacer {
                 .getTimeline()
                 .scoreDataset(
                     addPartialStep(dataset, outputFraction), outputFraction, firstSequenceNumber));
+  }
+
+  /**
+   * PostgreSQL cannot hash a disjunction, so the keys that Java cannot evaluate become columns of
+   * the inputs. Returns null if {@code join} has none, or Java still could not evaluate it.
+   */
+  private @Nullable Dataset placeWithComputedKeys(
+      long key, Join join, Dataset left, Dataset right, double outputFraction) {
+    List<List<Scalar.Comparison>> alternatives = JoinKeys.listAlternatives(join);
+    if (alternatives.isEmpty() || query.canEvaluateInJava(join)) {
+      return null;
+    }
+    Map<Scalar, Variable> columnsByKey = new LinkedHashMap<>();
+    alternatives.stream()
+        .flatMap(List::stream)
+        .flatMap(equality -> Stream.of(equality.left(), equality.right()))
+        .filter(each ->
+            !(each instanceof Variable)
+                && !Scalars.isVolatile(each)
+                && !Scalars.contains(each, Scalar.Subquery.class::isInstance)
+                && query.canEvaluateEarly(each))
+        .forEach(each -> columnsByKey.computeIfAbsent(each, this::toVariable));
+    Scalar condition = replaceKeys(join.condition(), columnsByKey);
+    if (columnsByKey.isEmpty()
+        || !query.canEvaluateInJava(new Join(join.kind(), join.left(), join.right(), condition))) {
+      return null;
+    }
+    Dataset joined =
+        placeJoin(
+            Fingerprints.mix(key, 3),
+            join.kind(),
+            addKeyColumns(left, columnsByKey),
+            addKeyColumns(right, columnsByKey),
+            Scalars.listConjuncts(condition),
+            outputFraction);
+    Relation projection = Relations.project(Dataflow.createPlaceholder(joined), join.columns());
+    return projection instanceof Project ? builder.applyRowwise(joined, projection) : joined;
+  }
+
+  private static Scalar replaceKeys(Scalar scalar, Map<Scalar, Variable> columnsByKey) {
+    Variable column = columnsByKey.get(scalar);
+    return column != null
+        ? column
+        : Scalars.mapOperands(scalar, operand -> replaceKeys(operand, columnsByKey));
+  }
+
+  private Dataset addKeyColumns(Dataset input, Map<Scalar, Variable> columnsByKey) {
+    List<Assignment> assignments =
+        columnsByKey.entrySet().stream()
+            .filter(entry -> input.columns().containsAll(Scalars.listVariables(entry.getKey())))
+            .map(entry -> new Assignment(entry.getValue(), entry.getKey()))
+            .toList();
+    return assignments.isEmpty()
+        ? input
+        : builder.applyRowwise(
+            input, Relations.extend(Dataflow.createPlaceholder(input), assignments));
   }
 
   /** Only a partitioned join can run in passes. Returns null if the join needs none. */

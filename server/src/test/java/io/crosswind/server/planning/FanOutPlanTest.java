@@ -92,6 +92,15 @@ class FanOutPlanTest {
         .doesNotContain("EXISTS");
   }
 
+  @Test
+  void joinsInJavaOnADisjunctionWhoseKeyJavaCannotEvaluate() {
+    Plan plan =
+        createPlan(
+            "SELECT count(n.key) FROM tokens t LEFT JOIN notes n ON md5(n.key::text) = md5(t.token::text) OR n.score = t.owner");
+
+    assertThat(listJoinKinds(plan)).containsOnly(Relation.JoinKind.LEFT);
+  }
+
   private static Plan createPlan(String sql) {
     return PlanFixtures.createPlanSpace(
             database, CATALOG, SessionSettings.createDefault("UTC"), sql, Set.of("join_shipping"))

@@ -33,3 +33,11 @@ SELECT leg, id FROM legs l LEFT JOIN stops s ON id = origin OR (l.zone <> 0 AND 
 -- Outside a join, the test is NULL if no element matches and one is NULL.
 -- many plans
 SELECT leg, id, id = ANY (ARRAY[origin, destination]) FROM legs l JOIN stops s ON s.label = l.label;
+
+-- Keys that Java cannot evaluate are computed below the join.
+-- many plans
+SELECT leg, id FROM legs l LEFT JOIN stops s ON upper(s.label) = upper(l.label) OR id = origin;
+SELECT leg, id FROM legs l JOIN stops s ON (md5(s.label) = md5(l.label) AND s.zone < l.zone) OR md5(s.label) = md5(l.label || 's');
+SELECT leg FROM legs l WHERE NOT EXISTS (SELECT FROM stops s WHERE upper(s.label) = upper(l.label) OR id = origin);
+SELECT DISTINCT l.zone, s.zone FROM legs l JOIN stops s ON upper(s.label) = upper(l.label) OR id = origin;
+SELECT leg, id FROM legs l LEFT JOIN stops s ON id = origin OR (l.label = '' AND id = (l.label || '7')::int);
