@@ -13,7 +13,7 @@ A list of 50,000 integers took 7.6 times as long as in PostgreSQL. Each element 
 | Rewrite the text to `= ANY ('{...}')` | Rejected on paper: it has another precedence, and takes its type from the left operand alone, so `small_column IN (70000)` would fail. |
 | **Analyze `IN ($n, $n)`, and replace the array that PostgreSQL forms** | Chosen. PostgreSQL still resolves the type and the operator. |
 
-The parameter has the type of the widest literal. If it ends up anywhere but in an array of integers, numerics, strings or uuids, or the analysis fails, the unchanged text is analyzed.
+The parameter has the type of the widest literal. If it ends up anywhere but in an array of one of `ListAnalyzer`'s types, or the analysis fails, the unchanged text is analyzed.
 So is a list with casts or mixed literals, and any list in a session with temporary tables.
 
 The limit of characters now applies outside such lists. The lists may have as many tokens as that text could, and the whole must fit an entry of the query log.

@@ -38,9 +38,12 @@ class LongListTest {
           true  ~ 'customer %d'  ~ SELECT sum(o.id) FROM customers c LEFT JOIN orders o USING (id) WHERE (name || coalesce(left(amount::text, 0)))::varchar IN (@)
           false ~ %d             ~ SELECT sum(id) FROM orders WHERE amount IN (@, 0.25)
           false ~ %d             ~ SELECT sum(id) FROM orders WHERE id IN (@, '1')
-          false ~ %d             ~ SELECT sum(id) FROM orders WHERE amount::real IN (@)
+          true  ~ %d             ~ SELECT sum(id) FROM orders WHERE amount::real IN (@)
+          true  ~ %d             ~ SELECT sum(id) FROM orders WHERE (id + 9007199254740000)::float8 IN (@, 9007199254740993)
+          true  ~ '2%03d-01-02 3:04+05' ~ SELECT sum(id) FROM customers WHERE joined_on::timestamptz NOT IN (@, '1/2/2024')
+          false ~ '3%04d-01-02'  ~ SELECT count(*) FROM customers WHERE current_date + id IN (@, 'Tomorrow')
           false ~ %d             ~ SELECT id IN (@), count(*) FROM orders GROUP BY id IN (@) ORDER BY 1
-          false ~ '3%04d-01-02'  ~ SELECT count(*) FROM customers WHERE joined_on IN (@, '1/2/2024')
+          true  ~ '3%04d-01-02'  ~ SELECT count(*) FROM customers WHERE joined_on IN (@, '1/2/2024')
           """)
   void answersAsPostgres(boolean isOneValue, String element, String template) throws SQLException {
     String sql = template.replace("@", formatList(element, 1_200));

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /**
  * Analyzes a query with a parameter in place of each of its {@link ConstantLists}, and then puts
@@ -32,18 +33,31 @@ import java.util.function.Predicate;
  * type of the list's widest literal, so PostgreSQL resolves the same element type and operator.
  */
 final class ListAnalyzer {
-  /** The arrays whose elements mean the same in an array literal as alone, in any session. */
+  /** The arrays whose elements mean the same in an array literal as alone. */
   private static final Map<String, Integer> OIDS_BY_ARRAY_TYPE =
-      Map.of(
-          "integer[]", 1007,
-          "bigint[]", 1016,
-          "numeric[]", 1231,
-          "text[]", 1009,
-          "character varying[]", 1015,
-          "bpchar[]", 1014,
-          "uuid[]", 2951);
+      Map.ofEntries(
+          Map.entry("smallint[]", 1005),
+          Map.entry("integer[]", 1007),
+          Map.entry("bigint[]", 1016),
+          Map.entry("numeric[]", 1231),
+          Map.entry("real[]", 1021),
+          Map.entry("double precision[]", 1022),
+          Map.entry("text[]", 1009),
+          Map.entry("character varying[]", 1015),
+          Map.entry("bpchar[]", 1014),
+          Map.entry("bytea[]", 1001),
+          Map.entry("uuid[]", 2951),
+          Map.entry("inet[]", 1041),
+          Map.entry("date[]", 1182),
+          Map.entry("time without time zone[]", 1183),
+          Map.entry("timestamp without time zone[]", 1115),
+          Map.entry("timestamp with time zone[]", 1185));
 
-  private static final Set<String> WIDENED_TYPES = Set.of("bigint", "numeric");
+  /** Only the analysis of a single literal gives these words the query's time. */
+  private static final Pattern CLOCK_WORD = Pattern.compile("(?i)now|today|tomorrow|yesterday");
+
+  private static final Set<String> WIDENED_TYPES =
+      Set.of("bigint", "numeric", "real", "double precision");
   private static final int MAX_CLIENT_PARAMETER_COUNT = 1_000;
 
   private final QueryAnalyzer analyzer;
@@ -88,7 +102,7 @@ final class ListAnalyzer {
             query.relation(),
             node -> {
               int index = findParameterNumber(node) - clientCount - 1;
-              return index < 0
+              return index < 0 || hasClockWord(lists.lists().get(index), node.type())
                   ? removeTextCast(node)
                   : convertList(lists.lists().get(index), node.type(), settings, schema);
             });
@@ -134,6 +148,11 @@ final class ListAnalyzer {
             ? cast.arguments().getFirst()
             : elements.getFirst();
     return element instanceof Parameter parameter ? parameter.number() : 0;
+  }
+
+  private static boolean hasClockWord(ConstantLists.Literals list, ValueType type) {
+    return (type.name().startsWith("date") || type.name().startsWith("time"))
+        && list.values().stream().anyMatch(each -> each != null && CLOCK_WORD.matcher(each).find());
   }
 
   private Constant convertList(
