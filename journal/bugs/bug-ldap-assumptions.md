@@ -10,4 +10,4 @@
 
 **Test.** `SignInTest`.
 
-**Cost.** Not measured. Open: an ID token that lists the audience is accepted, because nothing portable tells it from an access token; and a member of more groups than the server's size limit is told that the directory is unavailable.
+**Cost.** Not measured. Open: an ID token that lists the audience is accepted, because nothing portable tells it from an access token.

@@ -8,8 +8,10 @@ import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPConnectionOptions;
 import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.LDAPSearchException;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchRequest;
+import com.unboundid.ldap.sdk.SearchResult;
 import com.unboundid.ldap.sdk.SearchScope;
 import com.unboundid.ldap.sdk.SimpleBindRequest;
 import com.unboundid.ldap.sdk.controls.PasswordExpiredControl;
@@ -22,7 +24,9 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.server.config.ConfigException;
 import io.crosswind.server.config.LdapConfig;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -34,6 +38,7 @@ import org.slf4j.LoggerFactory;
 final class LdapDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(LdapDirectory.class);
   private static final int TIMEOUT_MILLIS = 5_000;
+  private static final int MAX_GROUP_COUNT = 5_000;
 
   /** What servers answer to the bind of an unknown, locked or disabled user. */
   private static final Set<ResultCode> REJECTION_CODES =
@@ -156,15 +161,38 @@ final class LdapDirectory {
             entry.getRDN().getAttributeValues()[0], listGroups(connection, entry.getParsedDN())));
   }
 
+  /**
+   * A server truncates each search at its size limit, which in OpenLDAP also bounds a paged search.
+   * So each further search excludes the names that are known.
+   */
   private List<String> listGroups(LDAPConnection connection, DN userDn) throws LDAPException {
-    return connection
-        .search(
-            config.groupBaseDn().toString(),
-            SearchScope.SUB,
-            Filter.createEqualityFilter("member", userDn.toString()),
-            "cn")
-        .getSearchEntries()
-        .stream()
+    Set<String> names = new LinkedHashSet<>();
+    while (true) {
+      List<Filter> filters = new ArrayList<>();
+      filters.add(Filter.createEqualityFilter("member", userDn.toString()));
+      names.forEach(
+          name -> filters.add(Filter.createNOTFilter(Filter.createEqualityFilter("cn", name))));
+      try {
+        SearchResult result =
+            connection.search(
+                config.groupBaseDn().toString(),
+                SearchScope.SUB,
+                Filter.createANDFilter(filters),
+                "cn");
+        names.addAll(listNames(result));
+        return List.copyOf(names);
+      } catch (LDAPSearchException failure) {
+        if (!failure.getResultCode().equals(ResultCode.SIZE_LIMIT_EXCEEDED)
+            || !names.addAll(listNames(failure.getSearchResult()))
+            || names.size() > MAX_GROUP_COUNT) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private static List<String> listNames(SearchResult groups) {
+    return groups.getSearchEntries().stream()
         .filter(group -> group.hasAttribute("cn"))
         .flatMap(group -> Arrays.stream(group.getAttributeValues("cn")))
         .toList();

@@ -113,6 +113,19 @@ class SignInTest {
   }
 
   @Test
+  void readsMoreGroupsThanTheSizeLimitOfTheServer() throws Exception {
+    ldap.addUser("joiner", SECRET);
+    List<String> groups = IntStream.range(0, 12).mapToObj(index -> "team" + index).toList();
+    for (String group : groups) {
+      ldap.addGroup(group, "joiner");
+    }
+    LdapDirectory directory = createDirectory("ldaps://127.0.0.1:" + ldap.tlsPort, authorityFile);
+
+    assertThat(directory.bindUser("joiner", SECRET).orElseThrow().groups())
+        .containsExactlyInAnyOrderElementsOf(groups);
+  }
+
+  @Test
   void namesAndPasswordsAreOnlyText() throws Exception {
     String name = "o'neil, j+(x)*\\é";
     ldap.addUser(name, SECRET, "sales");

@@ -39,6 +39,7 @@ final class TestLdap implements AutoCloseable {
         moduleload back_mdb
         moduleload ppolicy
         allow bind_anon_dn
+        sizelimit 5
         TLSCertificateFile %s
         TLSCertificateKeyFile %s
         database mdb
@@ -86,6 +87,16 @@ final class TestLdap implements AutoCloseable {
     }
     for (String group : groups) {
       changeGroup(group, ModificationType.ADD, name);
+    }
+  }
+
+  void addGroup(String group, String userName) throws LDAPException {
+    try (LDAPConnection admin = connectAdmin()) {
+      admin.add(
+          new Entry(
+              formatGroupDn(group),
+              new Attribute("objectClass", "groupOfNames"),
+              new Attribute("member", formatUserDn(userName))));
     }
   }
 
