@@ -16,6 +16,9 @@ const CAUSE_LABELS = {
 };
 const OPTIONAL_CAUSES = ["earlier", "replaced", "pending"];
 
+/** The stages of one plan are dispatched within this time. */
+const DISPATCH_TOLERANCE_MS = 50;
+
 /** Stage numbers repeat in every query, so the selection names both. */
 let selectedStageKey = null;
 
@@ -37,12 +40,13 @@ function describeRoute(sites, cluster) {
   return `between ${regions[0]} and ${regions.at(-1)}${relays.length > 0 ? ` through ${relays.join(" and ")}` : ""}`;
 }
 
-/** Returns a stage's time as consecutive segments. */
+/** Returns a stage's time as consecutive segments. Work that runs ahead of its transfer counts as network time. */
 function listSegments(stage) {
+  const backlogMs = stage.backlog_ms ?? 0;
   const durations = {
     queue: stage.queue_ms,
-    [stage.site === stage.node ? "node" : "source"]: stage.source_ms,
-    network: stage.network_ms,
+    [stage.site === stage.node ? "node" : "source"]: stage.source_ms - backlogMs,
+    network: stage.network_ms + backlogMs,
   };
   let endMs = stage.start_ms;
   return Object.entries(durations).map(([cause, durationMs]) => {
@@ -71,6 +75,14 @@ function locateSegment({ cause, stage }, receiverNode, cluster) {
   return cause === "network" ? describeRoute([stage.site, stage.node, stage.relay, receiverNode], cluster) : `at ${stage.site}`;
 }
 
+/** Returns the node of a stage of the same plan that reads `stage`, preferably another node, or else the coordinator. */
+function findReceiverNode(stage, query) {
+  const nodes = query.stages
+    .filter((other) => other.inputs.includes(stage.id) && other.is_in_final_plan === stage.is_in_final_plan)
+    .map((other) => other.node);
+  return nodes.find((node) => node !== stage.node) ?? nodes[0] ?? query.node;
+}
+
 /** Names where the abandoned stages spent the longest time before the switch at `switchMs`. */
 function locateReplacedWork(query, cluster, switchMs) {
   const getDurationMs = (segment) => Math.min(segment.endMs, switchMs) - segment.startMs;
@@ -78,7 +90,7 @@ function locateReplacedWork(query, cluster, switchMs) {
     .filter((stage) => !stage.is_in_final_plan)
     .flatMap(listSegments)
     .toSorted((left, right) => getDurationMs(right) - getDurationMs(left));
-  return longest ? locateSegment(longest, query.node, cluster) : "";
+  return longest ? locateSegment(longest, findReceiverNode(longest.stage, query), cluster) : "";
 }
 
 function locateDelivery(query, cluster) {
@@ -90,7 +102,7 @@ function locateDelivery(query, cluster) {
 
 /**
  * Sums the critical path by cause. Where a stage overlaps its input, the input's time counts. A gap
- * before a stage is the time of a replaced plan up to the switch, and then network time.
+ * before a stage is the time of a replaced plan up to the switch or its dispatch, and then network time.
  */
 function attributeTime(query, cluster, path, elapsedMs) {
   const totals = new Map(Object.keys(CAUSE_LABELS).map((cause) => [cause, { cause, totalMs: 0, longestMs: 0 }]));
@@ -104,14 +116,19 @@ function attributeTime(query, cluster, path, elapsedMs) {
     }
     coveredMs += durationMs;
   };
+  const firstDispatchMs = Math.min(...query.stages.map((stage) => stage.dispatch_ms ?? stage.start_ms));
   addInterval(
     query.attempt > 1 ? "earlier" : "planning",
-    Math.min(...query.stages.map((stage) => stage.dispatch_ms ?? stage.start_ms)),
+    firstDispatchMs,
     query.earlier_nodes?.length > 0 ? `on ${query.earlier_nodes.join(" and ")}` : "",
   );
   path.toReversed().forEach((stage, index, stages) => {
-    const [senderNode, receiverNode] = [stages[index - 1]?.node ?? query.node, stages[index + 1]?.node ?? query.node];
-    const switchMs = query.switches.findLast((planSwitch) => planSwitch.at_ms <= stage.start_ms)?.at_ms ?? 0;
+    const [senderNode, receiverNode] = [stages[index - 1]?.node ?? query.node, stages[index + 1]?.node ?? findReceiverNode(stage, query)];
+    // A hedge is dispatched before the switch that adopts it.
+    const switchMs = Math.max(
+      query.switches.findLast((planSwitch) => planSwitch.at_ms <= stage.start_ms)?.at_ms ?? 0,
+      query.switches.length > 0 && stage.dispatch_ms > firstDispatchMs + DISPATCH_TOLERANCE_MS ? stage.dispatch_ms : 0,
+    );
     addInterval("replaced", switchMs, locateReplacedWork(query, cluster, switchMs));
     addInterval("network", stage.start_ms, describeRoute([senderNode, stage.node], cluster));
     for (const segment of listSegments(stage)) {
@@ -130,10 +147,12 @@ function createVerdict(totals, elapsedMs) {
   const largest = totals.reduce((left, right) => (right.totalMs > left.totalMs ? right : left));
   const percent = Math.round((100 * largest.totalMs) / elapsedMs);
   const location = largest.location ? `, mostly ${largest.location}` : "";
-  const replaced = totals.find((total) => total.cause === "replaced" && total !== largest && total.location);
-  const replacedNote = replaced ? `, after ${formatDuration(replaced.totalMs)} of replaced work ${replaced.location}` : "";
+  const lostWorkNotes = Object.entries({ earlier: "failed attempts", replaced: "replaced work" }).map(([cause, label]) => {
+    const lost = totals.find((total) => total.cause === cause && total !== largest && total.location);
+    return lost ? `, after ${formatDuration(lost.totalMs)} of ${label} ${lost.location}` : "";
+  });
   return [
-    createHtml("p", { class: "verdict" }, `${percent}% of the time: ${CAUSE_LABELS[largest.cause]}${location}${replacedNote}`),
+    createHtml("p", { class: "verdict" }, `${percent}% of the time: ${CAUSE_LABELS[largest.cause]}${location}${lostWorkNotes.join("")}`),
     createHtml(
       "div",
       { class: "breakdown" },

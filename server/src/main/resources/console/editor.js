@@ -113,7 +113,7 @@ export function showQueryInEditor(query) {
     }
     return;
   }
-  progressBar.value = query.progress ?? 0;
+  progressBar.value = isFinal(query) && query.state !== "succeeded" ? 0 : (query.progress ?? 0);
   if (!isFinal(query)) {
     showStatus(`${query.state}: ${formatDuration(query.elapsed_ms)} of about ${formatDuration(query.elapsed_ms + query.remaining_ms)}`);
   } else if (query.error) {
@@ -123,11 +123,14 @@ export function showQueryInEditor(query) {
   }
 }
 
-/** `isStatement` puts the text on a line of its own. */
+/** `isStatement` replaces the text, because a query is one statement. */
 export function insertSql(text, isStatement = false) {
   const prefix = sqlBox.value.slice(0, sqlBox.selectionStart);
-  const separator = isStatement ? (/[^\n]$/.test(prefix) ? "\n" : "") : /[\w")*]$/.test(prefix) ? " " : "";
+  const separator = !isStatement && /[\w")*]$/.test(prefix) ? " " : "";
   sqlBox.focus();
+  if (isStatement) {
+    sqlBox.select();
+  }
   // No other way to change the text keeps the undo history.
   document.execCommand("insertText", false, separator + text);
 }

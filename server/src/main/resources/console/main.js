@@ -119,6 +119,11 @@ function showSelection(query, emptyMessage) {
   }
 }
 
+/** A report is readable without a quorum, and its annotations are not. */
+function fetchAnnotations(id) {
+  return fetchJson(`${getQueryPath(id)}/annotations`).catch(() => ({}));
+}
+
 /** Follows the selected query until it is final or another is selected. */
 async function followSelection() {
   const [id, selection] = [getSelectedId(), ++selectionCount];
@@ -128,15 +133,18 @@ async function followSelection() {
     showSelection(null, `${id} is not a query ID.`);
     return;
   }
+  let earlierNodes = [];
   for (let waitMs = 0; id && selection === selectionCount; waitMs = QUERY_WAIT_MS) {
     try {
       const query = await fetchJson(`${getQueryPath(id)}?wait_ms=${waitMs}`);
       if (selection === selectionCount) {
-        showSelection(query);
+        showSelection({ ...query, earlier_nodes: earlierNodes });
+      }
+      if (!isFinal(query) && query.attempt > earlierNodes.length + 1) {
+        earlierNodes = (await fetchAnnotations(id)).earlier_nodes ?? [];
       }
       if (isFinal(query)) {
-        // A final report is readable without a quorum, and its annotations are not.
-        const annotated = { ...query, ...(await fetchJson(`${getQueryPath(id)}/annotations`).catch(() => ({}))) };
+        const annotated = { ...query, ...(await fetchAnnotations(id)) };
         if (selection === selectionCount) {
           renderDetail(annotated, cluster);
           showSharing(annotated);

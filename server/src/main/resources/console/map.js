@@ -13,8 +13,8 @@ const MAX_LABELED_LINK_COUNT = 15;
 const THRESHOLDS = { slowdown: [1.5, 3], rttMs: [250, 400], mbitS: [20, 5], lossRate: [0.01, 0.03] };
 const SEVERITIES = ["good", "warning", "bad"];
 
-/** Bandwidth is measured by transfers, so that of an idle link grows old. */
-const MAX_FRESH_AGE_MS = 30000;
+/** Bandwidth is measured by transfers, so that of an idle link grows old. Nodes repeat an unchanged value every 30 s. */
+const MAX_FRESH_AGE_MS = 60000;
 const MIN_SHOWN_AGE_MS = 3000;
 
 function getSeverity(value, [warning, bad]) {
@@ -36,19 +36,25 @@ function mergeLinks(links) {
     const regions = [link.from_region, link.to_region].sort();
     const key = JSON.stringify(regions);
     const other = linksByPair.get(key) ?? link;
+    const [slowest] = [link, other].toSorted((left, right) => isUnmeasured(left) - isUnmeasured(right) || left.mbit_s - right.mbit_s);
     linksByPair.set(key, {
       regions,
       rtt_ms: Math.max(link.rtt_ms, other.rtt_ms),
-      mbit_s: Math.min(link.mbit_s, other.mbit_s),
+      mbit_s: slowest.mbit_s,
       loss_rate: Math.max(link.loss_rate, other.loss_rate),
-      bandwidth_age_ms: (link.mbit_s <= other.mbit_s ? link : other).bandwidth_age_ms,
+      bandwidth_age_ms: slowest.bandwidth_age_ms,
     });
   }
   return [...linksByPair.values()];
 }
 
+/** The bandwidth of such a link is the planner's default. */
+function isUnmeasured(link) {
+  return link.mbit_s > 0 && link.bandwidth_age_ms === null;
+}
+
 function isStale(link) {
-  return link.bandwidth_age_ms > MAX_FRESH_AGE_MS;
+  return isUnmeasured(link) || link.bandwidth_age_ms > MAX_FRESH_AGE_MS;
 }
 
 function classifyLink(link) {
@@ -67,7 +73,11 @@ function listLinkLabels(link) {
   if (link.mbit_s === 0) {
     return ["down"];
   }
-  const labels = [`${formatCount(link.rtt_ms)} ms`, `${link.mbit_s.toFixed(link.mbit_s < 10 ? 1 : 0)} Mbit/s`];
+  const roundTrip = `${formatCount(link.rtt_ms)} ms`;
+  if (isUnmeasured(link)) {
+    return [roundTrip, "unmeasured"];
+  }
+  const labels = [roundTrip, `${link.mbit_s.toFixed(link.mbit_s < 10 ? 1 : 0)} Mbit/s`];
   return link.bandwidth_age_ms > MIN_SHOWN_AGE_MS ? [...labels, `${formatDuration(link.bandwidth_age_ms)} ago`] : labels;
 }
 

@@ -5,9 +5,9 @@ import { updateContent } from "./dom.js";
 
 let shownQuery = null;
 
-/** Hides the button unless `query` has its annotations. */
+/** Hides the button unless the annotations of `query` let the user share it. */
 export function showSharing(query) {
-  shownQuery = query?.is_shared === undefined ? null : query;
+  shownQuery = query?.can_share ? query : null;
   document.getElementById("sharing").hidden = !shownQuery;
   updateContent("share", query?.is_shared ? "Stop sharing" : "Share");
   updateContent("share-status", query?.is_shared ? `Users with the same grants can open ${location.origin}/#${query.id}` : "");

@@ -40,6 +40,12 @@ public final class ClusterView {
   /** A report and when its sender last confirmed it. */
   public record Received<R extends Report>(R report, double receiveSeconds) {}
 
+  private record ReportKey(String fromNode, Class<?> type, String subject) {
+    ReportKey(String fromNode, Report report) {
+      this(fromNode, report.getClass(), report.getSubject());
+    }
+  }
+
   /** A server that has a live gateway. */
   public record ServerPlacement(Site.Server site, String region) {}
 
@@ -49,6 +55,7 @@ public final class ClusterView {
   private final Map<String, Map<String, LinkReport>> links = new HashMap<>();
   private final Map<ServerKey, ServerReport> servers = new HashMap<>();
   private final Map<String, Double> updateSecondsByNode = new HashMap<>();
+  private final Map<ReportKey, Double> arrivalSecondsByReport = new HashMap<>();
   private final Map<String, String> knownRegionsByNode = new HashMap<>();
   private final ReservationLedger reservations = new ReservationLedger();
 
@@ -59,7 +66,17 @@ public final class ClusterView {
   /** Applies a node's changed reports, which also confirms its others. */
   public void applyReports(double nowSeconds, String fromNode, List<Report> reports) {
     updateSecondsByNode.put(fromNode, nowSeconds);
-    reports.forEach(report -> applyReport(fromNode, report));
+    for (Report report : reports) {
+      arrivalSecondsByReport.put(new ReportKey(fromNode, report), nowSeconds);
+      applyReport(fromNode, report);
+    }
+  }
+
+  /**
+   * Returns when {@code report} itself arrived. Later messages confirm its values, not its ages.
+   */
+  public double getArrivalSeconds(String fromNode, Report report) {
+    return arrivalSecondsByReport.getOrDefault(new ReportKey(fromNode, report), 0.0);
   }
 
   private <R extends Report> @Nullable Received<R> toReceived(String fromNode, @Nullable R report) {

@@ -133,9 +133,22 @@ public final class LinkEstimator {
     return nowSeconds - sampleSeconds;
   }
 
-  /** Returns the time since a transfer or a probe. */
+  /**
+   * Returns the time since samples showed the bandwidth of {@link #getState}, or infinity if that
+   * is a default which differs from the last measurement.
+   */
   public double getBandwidthAgeSeconds(double nowSeconds) {
-    return secondsPerByte.getAgeSeconds(nowSeconds);
+    double rate = getRetainedRate(nowSeconds);
+    if (stalledBytesPerSecond < rate) {
+      return 0;
+    }
+    if (rate == saturatedBytesPerSecond) {
+      return nowSeconds - saturationSeconds;
+    }
+    double logError = Math.abs(Math.log(rate * secondsPerByte.getMeasuredValue()));
+    return logError < Math.log(StateFilter.STEP_RATIO)
+        ? secondsPerByte.getMeasurementAgeSeconds(nowSeconds)
+        : Double.POSITIVE_INFINITY;
   }
 
   public long getChangeCount() {

@@ -14,7 +14,11 @@ public sealed interface Report {
   /** Returns whether plans could differ if the receiver still had {@code sent}, of this class. */
   boolean differsFrom(Report sent);
 
-  /** The link from the sender to {@code toNode}. */
+  /**
+   * The link from the sender to {@code toNode}.
+   *
+   * @param bandwidthAgeSeconds see {@link LinkEstimator#getBandwidthAgeSeconds}
+   */
   record LinkReport(String toNode, LinkState link, float ageSeconds, float bandwidthAgeSeconds)
       implements Report {
     @Override
@@ -24,7 +28,9 @@ public sealed interface Report {
 
     @Override
     public boolean differsFrom(Report sent) {
-      return isLinkChanged(link, ((LinkReport) sent).link);
+      var other = (LinkReport) sent;
+      return isLinkChanged(link, other.link)
+          || Float.isFinite(bandwidthAgeSeconds) != Float.isFinite(other.bandwidthAgeSeconds);
     }
   }
 
@@ -58,6 +64,7 @@ public sealed interface Report {
    * @param slowdown the slowdown to display
    * @param backlogFactor the factor that has fitted the backlog of {@code load} to its drain rate
    * @param hasSerialSnapshots see {@link ClusterState.ServerState}
+   * @param bandwidthAgeSeconds see {@link LinkEstimator#getBandwidthAgeSeconds}
    */
   record ServerReport(
       String server,
@@ -69,7 +76,8 @@ public sealed interface Report {
       int queuedCount,
       float ageSeconds,
       float backlogFactor,
-      boolean hasSerialSnapshots)
+      boolean hasSerialSnapshots,
+      float bandwidthAgeSeconds)
       implements Report {
     @Override
     public String getSubject() {
@@ -81,6 +89,7 @@ public sealed interface Report {
       var other = (ServerReport) sent;
       return isLagging != other.isLagging
           || hasSerialSnapshots != other.hasSerialSnapshots
+          || Float.isFinite(bandwidthAgeSeconds) != Float.isFinite(other.bandwidthAgeSeconds)
           || isLoadChanged(load, other.load)
           || isLinkChanged(path, other.path)
           || isLinkChanged(path.limitToSaturatedRate(), other.path.limitToSaturatedRate());

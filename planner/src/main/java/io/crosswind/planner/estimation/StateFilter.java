@@ -64,6 +64,7 @@ final class StateFilter {
   private double logDeviation;
   private double settledValue;
   private double measuredValue;
+  private double measurementSeconds = Double.NEGATIVE_INFINITY;
   private double updateSeconds = Double.NaN;
   private double sampleSeconds = Double.NEGATIVE_INFINITY;
   private long changeCount;
@@ -149,10 +150,12 @@ final class StateFilter {
     }
     if (logDeviation < Math.log(STEP_RATIO)) {
       measuredValue = median;
+      measurementSeconds = nowSeconds;
     } else if (measuredValue > median
         && likelihood.applyAsDouble(measuredValue)
             < REFUTING_LIKELIHOOD_RATIO * likelihood.applyAsDouble(median)) {
       measuredValue = median;
+      measurementSeconds = Double.NEGATIVE_INFINITY;
     }
     sampleSeconds = nowSeconds;
   }
@@ -173,6 +176,11 @@ final class StateFilter {
   /** Returns the median as of the last sample that settled or refuted a value; 0 before any. */
   double getMeasuredValue() {
     return measuredValue;
+  }
+
+  /** Returns the time since samples settled {@link #getMeasuredValue}, or infinity. */
+  double getMeasurementAgeSeconds(double nowSeconds) {
+    return nowSeconds - measurementSeconds;
   }
 
   double getLogDeviation(double nowSeconds) {

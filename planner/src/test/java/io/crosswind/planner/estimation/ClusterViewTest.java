@@ -95,7 +95,7 @@ class ClusterViewTest {
   private static Report createReport(
       Site.Server site, double slowdown, LinkState path, boolean isLagging) {
     return new Report.ServerReport(
-        site.server(), LoadState.of(1, 4, slowdown), path, isLagging, 1, 0, 0, 0, 1, false);
+        site.server(), LoadState.of(1, 4, slowdown), path, isLagging, 1, 0, 0, 0, 1, false, 0);
   }
 
   private double getRemotePathRate(double nowSeconds, Map<String, String> regionsByNode) {

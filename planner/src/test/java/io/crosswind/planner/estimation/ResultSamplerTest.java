@@ -56,6 +56,18 @@ class ResultSamplerTest {
   }
 
   @Test
+  void defaultBandwidthHasNoAge() {
+    assertThat(sampler.getLink().getBandwidthAgeSeconds(nowSeconds)).isInfinite();
+    sampler.recordSaturatedTransfer(nowSeconds, 1e6, 4);
+    sampler.recordSaturatedTransfer(nowSeconds, 1e6, 4);
+    assertThat(sampler.getLink().getBandwidthAgeSeconds(nowSeconds + 2)).isEqualTo(2);
+
+    nowSeconds += 100;
+    assertThat(getState().bytesPerSecond()).isGreaterThan(1e6);
+    assertThat(sampler.getLink().getBandwidthAgeSeconds(nowSeconds)).isInfinite();
+  }
+
+  @Test
   void lowersBandwidthOnlyForDelaysThatTheSenderCannotExplain() {
     for (int index = 0; index < 10; index++) {
       sampler.recordResult(nowSeconds++, 100_000, 1.35 * ROUND_TRIP_SECONDS);

@@ -241,7 +241,17 @@ final class SimulatedNode {
       reports.add(
           site instanceof Site.Server server
               ? new Report.ServerReport(
-                  server.server(), load, SimulatedCluster.SERVER_PATH, false, 1, 0, 0, 0, 1, false)
+                  server.server(),
+                  load,
+                  SimulatedCluster.SERVER_PATH,
+                  false,
+                  1,
+                  0,
+                  0,
+                  0,
+                  1,
+                  false,
+                  0)
               : new Report.NodeReport(load));
     });
     return reports;

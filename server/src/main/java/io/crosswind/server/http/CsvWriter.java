@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Writes a result as RFC 4180 CSV. NULL is an empty field, and every text value is quoted. */
@@ -20,11 +21,20 @@ final class CsvWriter {
   /** The first characters of a formula, with the full-width forms that some locales convert. */
   private static final String FORMULA_STARTS = "=+-@\uFF1D\uFF0B\uFF0D\uFF20";
 
+  private static final Set<String> FLOAT_TYPES = Set.of("real", "double precision");
+
+  /** A spreadsheet rounds a number to this many significant digits. */
+  private static final int SPREADSHEET_DIGIT_COUNT = 15;
+
+  /** Rounding beyond these decimals is accepted, so that quotients and averages remain numbers. */
+  private static final int EXACT_DECIMAL_COUNT = 4;
+
   private static final int MAX_INSPECTED_BYTE_COUNT = 3;
 
   private final OutputStream output;
   private final boolean isForSpreadsheet;
   private final boolean[] isNumeric;
+  private final boolean[] isFloat;
   private final byte[] buffer = new byte[64 * 1024];
   private int length;
 
@@ -32,21 +42,23 @@ final class CsvWriter {
    * Writes the header.
    *
    * @param isForSpreadsheet whether to add a byte order mark, and an apostrophe before text that a
-   *     spreadsheet would evaluate as a formula
+   *     spreadsheet would evaluate as a formula or round as a number
    */
   CsvWriter(List<ResultColumn> columns, boolean isForSpreadsheet, OutputStream output)
       throws IOException {
     this.output = output;
     this.isForSpreadsheet = isForSpreadsheet;
     isNumeric = new boolean[columns.size()];
+    isFloat = new boolean[columns.size()];
     if (isForSpreadsheet) {
       output.write(BYTE_ORDER_MARK);
     }
     for (int index = 0; index < columns.size(); index++) {
       isNumeric[index] = NUMERIC_TYPE.matcher(columns.get(index).type().name()).matches();
+      isFloat[index] = FLOAT_TYPES.contains(columns.get(index).type().name());
       byte[] name = columns.get(index).name().getBytes(StandardCharsets.UTF_8);
       writeSeparator(index);
-      writeText(name, 0, name.length);
+      writeText(name, 0, name.length, false);
     }
     finishLine();
   }
@@ -57,7 +69,7 @@ final class CsvWriter {
       for (int row = 0; row < batch.rowCount(); row++) {
         for (int index = 0; index < isNumeric.length; index++) {
           writeSeparator(index);
-          writeValue(batch.columns().get(index), row, isNumeric[index]);
+          writeValue(batch.columns().get(index), row, index);
         }
         finishLine();
       }
@@ -65,25 +77,52 @@ final class CsvWriter {
     flushBuffer();
   }
 
-  private void writeValue(TextColumn column, int row, boolean isNumber) throws IOException {
+  private void writeValue(TextColumn column, int row, int columnIndex) throws IOException {
     if (column.isNull(row)) {
       return;
     }
     byte[] bytes = column.getBytes();
     int end = column.getOffset(row + 1);
+    boolean needsApostrophe =
+        isForSpreadsheet && !isFloat[columnIndex] && losesDigits(bytes, column.getOffset(row), end);
     // NaN and the infinities end in a letter.
-    if (isNumber && bytes[end - 1] <= '9') {
+    if (isNumeric[columnIndex] && !needsApostrophe && bytes[end - 1] <= '9') {
       for (int index = column.getOffset(row); index < end; index++) {
         writeByte(bytes[index]);
       }
     } else {
-      writeText(bytes, column.getOffset(row), end);
+      writeText(bytes, column.getOffset(row), end, needsApostrophe);
     }
   }
 
-  private void writeText(byte[] bytes, int start, int end) throws IOException {
+  /** Returns whether the value is a decimal number that a spreadsheet would round. */
+  private static boolean losesDigits(byte[] bytes, int start, int end) {
+    if (end - start <= SPREADSHEET_DIGIT_COUNT) {
+      return false;
+    }
+    int digitCount = 0;
+    int pointIndex = end;
+    boolean isRounded = false;
+    for (int index = bytes[start] == '-' ? start + 1 : start; index < end; index++) {
+      if (bytes[index] == '.' && pointIndex == end) {
+        pointIndex = index;
+      } else if (bytes[index] < '0' || bytes[index] > '9') {
+        return false;
+      } else if (digitCount > 0 || bytes[index] != '0') {
+        digitCount++;
+        isRounded |=
+            digitCount > SPREADSHEET_DIGIT_COUNT
+                && (index < pointIndex
+                    || (bytes[index] != '0' && index - pointIndex <= EXACT_DECIMAL_COUNT));
+      }
+    }
+    return isRounded;
+  }
+
+  private void writeText(byte[] bytes, int start, int end, boolean needsApostrophe)
+      throws IOException {
     writeByte('"');
-    if (isForSpreadsheet && startsFormula(bytes, start, end)) {
+    if (needsApostrophe || (isForSpreadsheet && startsFormula(bytes, start, end))) {
       writeByte('\'');
     }
     for (int index = start; index < end; index++) {

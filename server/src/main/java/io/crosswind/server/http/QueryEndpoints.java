@@ -134,7 +134,10 @@ final class QueryEndpoints {
   }
 
   void getAnnotations(Context context) {
-    context.json(ApiJson.formatAnnotations(dispatcher.readAnnotations(getReport(context, 0))));
+    QueryReport report = getReport(context, 0);
+    context.json(
+        ApiJson.formatAnnotations(dispatcher.readAnnotations(report))
+            .put("can_share", dispatcher.canManageQuery(RequestGuard.getClient(context), report)));
   }
 
   void shareQuery(Context context, boolean isShared) {
@@ -246,7 +249,10 @@ final class QueryEndpoints {
       throws IOException {
     context
         .contentType("text/csv; charset=utf-8")
-        .header("Content-Disposition", "attachment; filename=\"%s.csv\"".formatted(report.id()));
+        .header(
+            "Content-Disposition",
+            "attachment; filename=\"%s%s.csv\""
+                .formatted(report.id(), isForSpreadsheet ? "" : "-raw"));
     // CSV has no end marker, so the body must never be delimited by the end of the connection.
     if (context.protocol().equals("HTTP/1.0")) {
       var counter = new CountingOutputStream(OutputStream.nullOutputStream());

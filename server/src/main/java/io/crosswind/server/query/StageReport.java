@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param outputByteCount the size of its output as text
  * @param workShare the query's fraction of the stage, which equal queries share
  * @param source the source of the server {@code site}; null at a node, and in reports up to 0.4.0
+ * @param backlogMs the part of {@code sourceMs} that produced rows which have not reached their
+ *     node
  */
 public record StageReport(
     int id,
@@ -37,7 +39,8 @@ public record StageReport(
     @Nullable String relay,
     @JsonIgnore long outputByteCount,
     @JsonIgnore double workShare,
-    @JsonIgnore @Nullable String source) {
+    @JsonIgnore @Nullable String source,
+    double backlogMs) {
   /** A stage that an earlier release stored has no {@code workShare}. */
   public StageReport {
     workShare = workShare == 0 ? 1 : workShare;
@@ -91,6 +94,7 @@ public record StageReport(
         relay,
         outputByteCount,
         newWorkShare,
-        source);
+        source,
+        backlogMs);
   }
 }

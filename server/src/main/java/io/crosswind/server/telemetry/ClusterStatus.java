@@ -14,7 +14,7 @@ public record ClusterStatus(
    *
    * @param mbitS the available bandwidth; 0 if the link is down
    * @param lossRate the fraction of segments that are retransmitted
-   * @param bandwidthAgeMs the age of the last sample that would have shown a change of bandwidth
+   * @param bandwidthAgeMs the age of the measurement of {@code mbitS}; null if that is a default
    */
   public record LinkStatus(
       String fromRegion,
@@ -23,7 +23,7 @@ public record ClusterStatus(
       double mbitS,
       double lossRate,
       long ageMs,
-      long bandwidthAgeMs) {}
+      @Nullable Long bandwidthAgeMs) {}
 
   /**
    * A primary or replica.

@@ -33,7 +33,8 @@ final class DrainCalibration {
         report.queuedCount(),
         report.ageSeconds(),
         idleSeconds == 0 ? 1 : (float) (backlog.sumIdleSeconds() / idleSeconds),
-        report.hasSerialSnapshots());
+        report.hasSerialSnapshots(),
+        report.bandwidthAgeSeconds());
   }
 
   /**

@@ -115,7 +115,7 @@ final class LinkMonitor implements LinkObserver {
                 node,
                 isLive ? state : firstState,
                 (float) peer.estimator.getAgeSeconds(nowSeconds),
-                (float) Math.min(nowSeconds, peer.estimator.getBandwidthAgeSeconds(nowSeconds))));
+                (float) peer.estimator.getBandwidthAgeSeconds(nowSeconds)));
       }
     });
     return reports;

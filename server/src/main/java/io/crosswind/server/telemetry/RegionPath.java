@@ -132,6 +132,10 @@ final class RegionPath {
     return Math.min(nowSeconds, getEstimator(server).getAgeSeconds(nowSeconds));
   }
 
+  synchronized double getBandwidthAgeSeconds(String server) {
+    return getEstimator(server).getBandwidthAgeSeconds(MonotonicClock.readSeconds());
+  }
+
   synchronized long getChangeCount(String server) {
     return getEstimator(server).getChangeCount();
   }

@@ -240,7 +240,8 @@ final class ServerMonitor {
             activity.queuedCount(),
             (float) path.getAgeSeconds(server),
             1,
-            activity.hasSerialSnapshots());
+            activity.hasSerialSnapshots(),
+            (float) path.getBandwidthAgeSeconds(server));
     cachedReport =
         config.planner().loadBalancingPolicies().contains(LoadBalancingPolicy.DRAIN_RATE)
             ? DrainCalibration.calibrateReport(report, activity.drainRate())

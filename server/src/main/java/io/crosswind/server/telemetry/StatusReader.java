@@ -2,6 +2,7 @@ package io.crosswind.server.telemetry;
 
 import io.crosswind.planner.cost.LinkState;
 import io.crosswind.planner.estimation.ClusterView;
+import io.crosswind.planner.estimation.Report;
 import io.crosswind.planner.estimation.Report.LinkReport;
 import io.crosswind.planner.estimation.Report.ServerReport;
 import io.crosswind.server.cluster.membership.Membership;
@@ -23,10 +24,13 @@ record StatusReader(ClusterView view, ClusterConfig config, Membership membershi
   ClusterStatus readStatus() {
     double nowSeconds = MonotonicClock.readSeconds();
     Map<List<String>, ClusterStatus.LinkStatus> links = new LinkedHashMap<>();
+    Map<List<String>, ClusterStatus.LinkStatus> deadNodeLinks = new LinkedHashMap<>();
     for (NodeConfig from : config.nodes()) {
       for (NodeConfig to : config.nodes()) {
+        var target =
+            membership.isAlive(from.id()) && membership.isAlive(to.id()) ? links : deadNodeLinks;
         view.findLink(from.id(), to.id())
-            .ifPresent(received -> addNodeLink(links, from, to, received, nowSeconds));
+            .ifPresent(received -> addNodeLink(target, from, to, received, nowSeconds));
       }
     }
     Set<List<String>> nodeLinkKeys = Set.copyOf(links.keySet());
@@ -38,7 +42,8 @@ record StatusReader(ClusterView view, ClusterConfig config, Membership membershi
       servers.add(createServerStatus(server, gateway.orElse(null), received, nowSeconds));
       String gatewayRegion =
           gateway.flatMap(config::findNode).map(NodeConfig::region).orElse(server.region());
-      // Where a region has no node, the paths from its servers are the only measure of its link.
+      // Where a region has no live node, the paths from its servers are the only measure of its
+      // link.
       if (received != null
           && received.report().path().isUp()
           && !gatewayRegion.equals(server.region())
@@ -49,9 +54,19 @@ record StatusReader(ClusterView view, ClusterConfig config, Membership membershi
             gatewayRegion,
             received.report().path(),
             servers.getLast().ageMs(),
-            servers.getLast().ageMs());
+            computeBandwidthAgeMs(
+                gateway.orElseThrow(),
+                received.report(),
+                received.report().bandwidthAgeSeconds(),
+                nowSeconds));
       }
     }
+    Set<List<String>> liveKeys = Set.copyOf(links.keySet());
+    deadNodeLinks.forEach((key, link) -> {
+      if (!liveKeys.contains(key) && !liveKeys.contains(key.reversed())) {
+        links.put(key, link);
+      }
+    });
     return new ClusterStatus(
         config.nodes().stream().map(this::createNodeStatus).toList(),
         List.copyOf(links.values()),
@@ -94,7 +109,7 @@ record StatusReader(ClusterView view, ClusterConfig config, Membership membershi
         toMillis(report.ageSeconds() + nowSeconds - received.receiveSeconds()));
   }
 
-  private static void addNodeLink(
+  private void addNodeLink(
       Map<List<String>, ClusterStatus.LinkStatus> links,
       NodeConfig from,
       NodeConfig to,
@@ -106,17 +121,28 @@ record StatusReader(ClusterView view, ClusterConfig config, Membership membershi
         to.region(),
         received.report().link(),
         toMillis(received.report().ageSeconds() + nowSeconds - received.receiveSeconds()),
-        toMillis(received.report().bandwidthAgeSeconds() + nowSeconds - received.receiveSeconds()));
+        computeBandwidthAgeMs(
+            from.id(), received.report(), received.report().bandwidthAgeSeconds(), nowSeconds));
   }
 
-  /** Of several measurements of one region pair, keeps the newest that shows the link as up. */
+  private @Nullable Long computeBandwidthAgeMs(
+      String fromNode, Report report, float reportedAgeSeconds, double nowSeconds) {
+    return Float.isFinite(reportedAgeSeconds)
+        ? Long.valueOf(
+            toMillis(reportedAgeSeconds + nowSeconds - view.getArrivalSeconds(fromNode, report)))
+        : null;
+  }
+
+  /**
+   * Of several measurements of one region pair, prefers one that is up, then measured, then new.
+   */
   private static void addLink(
       Map<List<String>, ClusterStatus.LinkStatus> links,
       String fromRegion,
       String toRegion,
       LinkState link,
       long ageMs,
-      long bandwidthAgeMs) {
+      @Nullable Long bandwidthAgeMs) {
     var status =
         new ClusterStatus.LinkStatus(
             fromRegion,
@@ -131,6 +157,7 @@ record StatusReader(ClusterView view, ClusterConfig config, Membership membershi
         status,
         BinaryOperator.minBy(
             Comparator.comparing((ClusterStatus.LinkStatus each) -> each.mbitS() == 0)
+                .thenComparing(each -> each.bandwidthAgeMs() == null)
                 .thenComparingLong(ClusterStatus.LinkStatus::ageMs)));
   }
 

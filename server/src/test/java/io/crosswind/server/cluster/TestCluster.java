@@ -73,7 +73,8 @@ public final class TestCluster implements AutoCloseable {
             null,
             0,
             1,
-            "crm");
+            "crm",
+            0);
     return new QueryReport(
         id,
         "analyst",

@@ -136,6 +136,7 @@ class ConsoleTest {
     assertThat(getText("verdict")).doesNotContain("% of the time: saving");
     browser.findElement(By.id("cancel")).click();
     waitForText("detail-id", "cancelled");
+    assertThat(browser.findElement(By.id("progress")).getDomProperty("value")).isEqualTo("0");
     TestPostgres.waitUntil(() -> TestCluster.getSecured().countSlowStatements() == 0);
   }
 
@@ -203,13 +204,13 @@ class ConsoleTest {
     waitForText("share", "Share");
     clickElement("share");
     waitForText("share-status", "#" + getSelectedId());
+    assertThat(getText("share")).isEqualTo("Stop sharing");
 
     openPage("analyst", 0, getSelectedId());
 
     waitForText("result", "for colleagues");
     waitForText("share", "Stop sharing");
-    clickElement("share");
-    waitForText("share-status", "only its owner");
+    assertThat(browser.findElement(By.id("share")).isDisplayed()).isFalse();
   }
 
   @Test
@@ -354,6 +355,27 @@ class ConsoleTest {
   }
 
   @Test
+  void attributesTheTimeBeforeAHedgeToTheReplacedLinkAndNamesTheFailedNode() {
+    Object verdict =
+        browser.executeScript(
+            """
+            const hedge = { id: 3, site: "n2", node: "n2", inputs: [], is_in_final_plan: true, dispatch_ms: 800, start_ms: 810, queue_ms: 0, source_ms: 190, network_ms: 0, actual_ms: 190 };
+            const slow = { ...hedge, id: 1, site: "n1", node: "n1", is_in_final_plan: false, dispatch_ms: 100, start_ms: 110, source_ms: 10, network_ms: 880 };
+            const reader = { ...slow, id: 2, site: "n2", node: "n2", inputs: [1], source_ms: 0, network_ms: 0 };
+            const query = { id: "q", node: "n0", attempt: 2, earlier_nodes: ["n7"], state: "succeeded", elapsed_ms: 1000, stages: [slow, reader, hedge], switches: [{ at_ms: 1000 }] };
+            const nodes = [{ id: "n0", region: "us" }, { id: "n1", region: "ap" }, { id: "n2", region: "eu" }];
+            return import("/console/detail.js").then(({ renderDetail }) => {
+              renderDetail(query, { nodes, servers: [], links: [] });
+              return document.getElementById("verdict").textContent;
+            });
+            """);
+    assertThat(verdict)
+        .asString()
+        .startsWith(
+            "70% of the time: replaced plans, mostly between ap and eu, after 100 ms of failed attempts on n7");
+  }
+
+  @Test
   void namesDeadNodeAndUnreachableServer() {
     browser.executeScript(
         """
@@ -375,7 +397,7 @@ class ConsoleTest {
     browser
         .findElement(By.xpath("//details[@open]//button[starts-with(text(), 'SELECT')]"))
         .click();
-    assertThat(box.getDomProperty("value")).startsWith("SELECT 1\nSELECT * FROM");
+    assertThat(box.getDomProperty("value")).startsWith("SELECT * FROM");
     box.sendKeys(Keys.chord(Keys.CONTROL, "z"));
     assertThat(box.getDomProperty("value")).isEqualTo("SELECT 1");
 
@@ -438,10 +460,11 @@ class ConsoleTest {
     "30, 90, 1000, good, 90 Mbit/s",
     "600, 90, 1000, bad, 600 ms",
     "30, 2, 1000, bad, 2.0 Mbit/s",
-    "30, 90, 300000, stale, 5 min ago"
+    "30, 90, 300000, stale, 5 min ago",
+    "30, 85, , stale, unmeasured"
   })
   void classifiesLinkByItsOwnMeasurements(
-      int rttMs, int mbitS, int ageMs, String expectedClass, String expectedLabel) {
+      int rttMs, int mbitS, Integer ageMs, String expectedClass, String expectedLabel) {
     Object link =
         browser.executeScript(
             """
@@ -462,7 +485,7 @@ class ConsoleTest {
     Object verdict =
         browser.executeScript(
             """
-            const stage = { id: 1, site: "db", node: "n1", inputs: [], is_in_final_plan: true, start_ms: 0, queue_ms: 0, source_ms: 10, network_ms: 900, actual_ms: 910 };
+            const stage = { id: 1, site: "db", node: "n1", inputs: [], is_in_final_plan: true, start_ms: 0, queue_ms: 0, source_ms: 410, backlog_ms: 400, network_ms: 500, actual_ms: 910 };
             const query = { id: "q", node: "n0", state: "succeeded", elapsed_ms: 1000, stages: [stage], switches: [] };
             const nodes = [{ id: "n0", region: "us" }, { id: "n1", region: "eu" }];
             return import("/console/detail.js").then(({ renderDetail }) => {

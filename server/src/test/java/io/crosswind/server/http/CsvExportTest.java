@@ -61,6 +61,32 @@ class CsvExportTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          9007199254741033::bigint | "'9007199254741033"
+          -999999999999999 | -999999999999999
+          -1000000000000000 | "'-1000000000000000"
+          12345678901234.56 | "'12345678901234.56"
+          12345678901234.50 | 12345678901234.50
+          10 / 3.0 | 3.3333333333333333
+          123456789012.34567::float8 | 123456789012.34567
+          '4111111111111111' | "'4111111111111111"
+          '4111111111111111x' | "4111111111111111x"
+          """)
+  void writesNumberAsTextIfASpreadsheetWouldRoundIt(String expression, String expectedField)
+      throws Exception {
+    try (var client = new ApiClient(TestCluster.getOpen(), 0, "ana", "")) {
+      String sql = "SELECT %s AS v FROM customers WHERE id = 1".formatted(expression);
+      String path = client.waitForQuery(client.postSql(sql)) + "/results";
+      assertThat(client.getPath(path + "?format=csv").body().lines()).endsWith(expectedField);
+      assertThat(client.getPath(path + "?format=csv_raw").body()).doesNotContain("'");
+    }
+  }
+
   @Test
   void sendsAllPagesInOneResponse() throws Exception {
     try (var client = new ApiClient(TestCluster.getOpen(), 0, "ana", "")) {

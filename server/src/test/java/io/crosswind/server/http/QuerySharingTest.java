@@ -28,6 +28,7 @@ class QuerySharingTest {
           .extracting(JsonNode::asText)
           .containsExactlyInAnyOrder("n0", "n1");
       assertThat(analyst.getPath(path + "/results").parseJson().get("rows")).isNotEmpty();
+      assertThat(analyst.getPath(path + "/annotations").body()).contains("\"can_share\":false");
       assertThat(analyst.sendRequest("DELETE", path, "").body()).contains("42501");
       assertThat(analyst.sendRequest("DELETE", path + "/share", "").body()).contains("42501");
 

@@ -25,7 +25,8 @@ class DrainCalibrationTest {
   void fitsPredictedDrainTimeToMeasuredRate(
       int stageCount, double drainSlowdown, double statementSeconds, double expectedSeconds) {
     LoadState load = LoadState.of(1, 4, 1).withBacklog(Backlog.of(stageCount, 0.05));
-    var report = new ServerReport("s", load, LinkState.of(0.002, 1e9), false, 1, 4, 0, 0, 1, false);
+    var report =
+        new ServerReport("s", load, LinkState.of(0.002, 1e9), false, 1, 4, 0, 0, 1, false, 0);
 
     ServerReport calibrated =
         DrainCalibration.calibrateReport(report, new DrainRate(drainSlowdown, statementSeconds));

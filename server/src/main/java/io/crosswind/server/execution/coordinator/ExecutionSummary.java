@@ -2,6 +2,7 @@ package io.crosswind.server.execution.coordinator;
 
 import io.crosswind.planner.adaptive.SwitchKind;
 import io.crosswind.planner.cost.Prediction;
+import io.crosswind.planner.plan.Projection;
 import io.crosswind.planner.plan.Site;
 import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.server.query.SnapshotReport;
@@ -21,6 +22,9 @@ record ExecutionSummary(
     List<StageReport> stages, List<SnapshotReport> snapshots, List<SwitchReport> switches) {
 
   static final ExecutionSummary EMPTY = new ExecutionSummary(List.of(), List.of(), List.of());
+
+  /** A smaller difference may be due to the ages of the sender's and the receiver's reports. */
+  private static final long MIN_BACKLOG_BYTE_COUNT = 4 << 20;
 
   /** Returns this summary with a last switch that abandons every stage. */
   ExecutionSummary addRestart(double atMillis, String reason) {
@@ -79,6 +83,10 @@ record ExecutionSummary(
       long submittedNanos,
       boolean isStopped) {
     Set<StageEntry> planEntries = new HashSet<>(graph.listPlanStages());
+    Set<StreamEntry> abandonedStreams = new HashSet<>();
+    graph.listAllStages().forEach(entry -> entry.inputs.forEach(abandonedStreams::addAll));
+    planEntries.forEach(
+        entry -> entry.inputs.forEach(input -> input.forEach(abandonedStreams::remove)));
     long nowNanos = System.nanoTime();
     List<StageReport> stages = new ArrayList<>();
     for (StageEntry entry : graph.listAllStages()) {
@@ -89,6 +97,7 @@ record ExecutionSummary(
               isActive ? entry.getProgress(nowNanos) : entry.getReportedProgress(),
               isActive,
               planEntries.contains(entry),
+              planEntries.contains(entry) ? abandonedStreams : Set.of(),
               submittedNanos));
     }
     List<SnapshotReport> snapshots =
@@ -101,11 +110,13 @@ record ExecutionSummary(
     return new ExecutionSummary(stages, snapshots, List.copyOf(switches));
   }
 
+  /** The time of {@code untimedStreams} is no part of the stage's. */
   private static StageReport createStageReport(
       StageEntry entry,
       StageProgress progress,
       boolean isActive,
       boolean isInPlan,
+      Set<StreamEntry> untimedStreams,
       long submittedNanos) {
     double endNanos =
         (double) (entry.getReadyNanos() - submittedNanos)
@@ -115,7 +126,8 @@ record ExecutionSummary(
     for (StreamEntry stream : entry.outputs) {
       if (stream.isRemote()) {
         wireByteCount += stream.getStatus().wireByteCount();
-        if (stream.isComplete()) {
+        if ((stream.isComplete() || stream.getStatus().wireByteCount() > 0)
+            && !untimedStreams.contains(stream)) {
           transferMillis =
               Math.max(
                   transferMillis,
@@ -124,6 +136,7 @@ record ExecutionSummary(
         }
       }
     }
+    double sourceMillis = (progress.executionSeconds() - progress.networkSeconds()) * 1e3;
     Prediction.StagePrediction prediction = entry.prediction;
     double estimatedSeconds =
         prediction == null
@@ -146,7 +159,7 @@ record ExecutionSummary(
         roundMillis((progress.queueSeconds() + progress.executionSeconds()) * 1e3 + transferMillis),
         roundMillis((entry.getReadyNanos() - submittedNanos) / 1e6),
         roundMillis(progress.queueSeconds() * 1e3),
-        roundMillis((progress.executionSeconds() - progress.networkSeconds()) * 1e3),
+        roundMillis(sourceMillis),
         roundMillis(progress.networkSeconds() * 1e3 + transferMillis),
         wireByteCount,
         isInPlan,
@@ -158,7 +171,23 @@ record ExecutionSummary(
             .orElse(null),
         progress.byteCount(),
         /* workShare= */ 1,
-        entry.stage.site() instanceof Site.Server server ? server.source() : null);
+        entry.stage.site() instanceof Site.Server server ? server.source() : null,
+        roundMillis(sourceMillis * computeBacklogFraction(entry, progress)));
+  }
+
+  /** Returns the fraction of an unfinished stage's output that has yet to reach another node. */
+  private static double computeBacklogFraction(StageEntry entry, StageProgress progress) {
+    // The stream of any other projection has an unknown size.
+    Projection wholeOutput = Projection.ofAllColumns(entry.stage.columnCount());
+    long backlogByteCount =
+        entry.outputs.stream()
+            .filter(stream -> stream.isRemote() && stream.projection.equals(wholeOutput))
+            .mapToLong(stream -> progress.byteCount() - stream.getStatus().textByteCount())
+            .min()
+            .orElse(0);
+    return entry.isFinished() || backlogByteCount < MIN_BACKLOG_BYTE_COUNT
+        ? 0
+        : (double) backlogByteCount / (double) progress.byteCount();
   }
 
   private static double roundMillis(double millis) {

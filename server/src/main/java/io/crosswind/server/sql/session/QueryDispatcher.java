@@ -174,8 +174,13 @@ public final class QueryDispatcher {
     queryService.shareQuery(report.id(), isShared);
   }
 
+  /** Returns whether {@code client} is the owner of the query or an administrator. */
+  public boolean canManageQuery(Client client, QueryReport report) {
+    return accessControl.getUser(client).canSeeQueriesOf(report.formatOwnerKey());
+  }
+
   private void checkOwner(Client client, QueryReport report, String action) {
-    if (!accessControl.getUser(client).canSeeQueriesOf(report.formatOwnerKey())) {
+    if (!canManageQuery(client, report)) {
       throw new QueryException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "only its owner or an administrator may %s query %s".formatted(action, report.id()));

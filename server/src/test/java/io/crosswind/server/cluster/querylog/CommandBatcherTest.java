@@ -160,7 +160,8 @@ class CommandBatcherTest {
                     null,
                     0,
                     1,
-                    "source" + id))
+                    "source" + id,
+                    0))
             .toList();
     var report =
         new QueryReport(
