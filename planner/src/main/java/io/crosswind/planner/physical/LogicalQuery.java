@@ -16,6 +16,8 @@ import io.crosswind.planner.algebra.Types;
 import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.cardinality.RelationEstimator;
 import io.crosswind.planner.dataflow.Capabilities;
+import io.crosswind.planner.dataflow.ErrorFlags;
+import io.crosswind.planner.dataflow.GuardFlags;
 import io.crosswind.planner.dialect.Dialect;
 import io.crosswind.planner.dialect.mysql.DeferredErrors;
 import io.crosswind.planner.locality.LocalityRewriter;
@@ -67,23 +69,28 @@ public final class LogicalQuery implements Capabilities {
   }
 
   /** With an {@code original}, creates its {@link #withoutSourceJoins} variant. */
-  private LogicalQuery(PlanningRequest request, @Nullable LogicalQuery original) {
-    this.request = request;
+  private LogicalQuery(PlanningRequest input, @Nullable LogicalQuery original) {
     allowsSourceJoins = original == null;
     guardFailureCounts = original == null ? new HashMap<>() : original.guardFailureCounts;
     relationIds = original == null ? new IdentityHashMap<>() : original.relationIds;
     allocator =
-        original == null ? new VariableAllocator(request.nextVariableId()) : original.allocator;
+        original == null ? new VariableAllocator(input.nextVariableId()) : original.allocator;
     if (original == null) {
-      Relation unchecked = Normalizer.normalize(request, allocator);
+      Relation unchecked = Normalizer.normalize(input, allocator);
+      var guards = new GuardFlags(input.relation(), unchecked, input.catalog());
+      request = input.withCatalog(guards.getCatalog());
       SourceClock.checkSources(request.relation(), unchecked, request.catalog());
       Locator uncheckedLocator = createLocator(unchecked, this::isPushdownEnabled);
       deferringTables =
           DeferredErrors.listDeferringTables(
               request.relation(), unchecked, request.catalog(), uncheckedLocator);
+      var flags = new ErrorFlags(guards, allocator);
       normalized =
-          DeferredErrors.addChecks(unchecked, request.catalog(), deferringTables, uncheckedLocator);
+          flags.addChecks(
+              DeferredErrors.addChecks(
+                  unchecked, request.catalog(), deferringTables, uncheckedLocator, flags));
     } else {
+      request = input;
       deferringTables = original.deferringTables;
       normalized = original.normalized;
     }

@@ -40,8 +40,8 @@ public enum JavaFunction {
   CHECK_VALUE;
 
   /**
-   * Raises its second argument, an SQLSTATE of class 22 and a message, if its first is true. Only
-   * the planner calls it, and with no NULL. Only nodes have it.
+   * Raises its second argument, SQLSTATE 23514 or one of class 22 and a message, if its first is
+   * true. Only the planner calls it, and with no NULL. Only nodes have it.
    */
   public static final Routine CHECK_ROUTINE =
       new Routine(
@@ -61,7 +61,8 @@ public enum JavaFunction {
       """
       CREATE FUNCTION pg_catalog.crosswind_check_value(boolean, text) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
       BEGIN
-        IF $1 THEN RAISE USING ERRCODE = '22' || pg_catalog.substr($2, 3, 3), MESSAGE = pg_catalog.substr($2, 6); END IF;
+        IF $1 THEN RAISE USING ERRCODE = CASE WHEN $2 LIKE '23514%' THEN '23514' ELSE '22' || pg_catalog.substr($2, 3, 3) END,
+          MESSAGE = pg_catalog.substr($2, 6); END IF;
         RETURN false;
       END $$\
       """;

@@ -1,5 +1,6 @@
 package io.crosswind.planner.schema;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -66,6 +67,27 @@ public record LogicalTable(
             .map(each -> new Partition(each.table().withComputedColumn(column, sql), each.values()))
             .toList(),
         copies.stream().map(copy -> copy.withComputedColumn(column, sql)).toList());
+  }
+
+  /**
+   * Appends {@link TableMapping#GUARD_FLAG}, and numbers the partitions from {@code firstNumber}.
+   */
+  public LogicalTable withGuardFlag(int firstNumber) {
+    List<Partition> flagged = new ArrayList<>();
+    for (Partition each : partitions) {
+      int number = each.table().mapping().guard() == null ? 0 : firstNumber + flagged.size();
+      flagged.add(
+          new Partition(
+              each.table().withComputedColumn(TableMapping.GUARD_FLAG, "(" + number + ")"),
+              each.values()));
+    }
+    return new LogicalTable(
+        name,
+        Stream.concat(columns.stream(), Stream.of(TableMapping.GUARD_FLAG)).toList(),
+        primaryKey,
+        partitionColumn,
+        List.copyOf(flagged),
+        copies);
   }
 
   /** Returns this table as read from {@code copy}, which is one of {@link #copies}. */

@@ -111,8 +111,13 @@ public record SourceTable(
     if (isHeap) {
       targets.add("ctid");
     }
+    TableMapping.Guard guard = mapping.guard();
     for (Column column : columns) {
       String expression = mapping.expressions().get(column.name());
+      if (guard != null && column.equals(TableMapping.GUARD_FLAG)) {
+        expression =
+            "CASE WHEN %s THEN 0 ELSE %s END".formatted(guard.extractCondition(), expression);
+      }
       targets.add((expression == null ? "" : expression + " AS ") + quoteIdentifier(column.name()));
       findComparisonColumn(column.name())
           .ifPresent(comparisonColumn ->
@@ -121,7 +126,7 @@ public record SourceTable(
                       + " AS "
                       + quoteIdentifier(comparisonColumn)));
     }
-    String filter = mapping.guard() == null ? "" : " WHERE " + mapping.guard().sql();
+    String filter = guard == null || mapping.hasGuardFlag() ? "" : " WHERE " + guard.sql();
     return "(SELECT "
         + targets
         + " FROM "

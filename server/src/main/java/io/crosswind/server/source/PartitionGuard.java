@@ -60,17 +60,16 @@ public final class PartitionGuard {
         .formatted(SqlText.quoteTableName(table), formatCondition(expression, values));
   }
 
-  /** Returns a {@link TableMapping#guard}. IS NOT NULL leaves the source's estimates unchanged. */
+  /** Returns a {@link TableMapping#guard}. */
   public static TableMapping.Guard createGuard(
       String logicalTable, String column, String expression, List<String> values) {
     String message =
         "table \"%s\" has a row whose \"%s\" is not among the partition's declared values"
             .formatted(logicalTable, column);
     String sql =
-        "CASE WHEN %s THEN true ELSE %s END IS NOT NULL"
-            .formatted(
-                formatRowCondition(expression, values),
-                formatFailure(VALUE_MARKER, message, expression));
+        TableMapping.Guard.formatSql(
+            formatRowCondition(expression, values),
+            formatFailure(VALUE_MARKER, message, expression));
     return new TableMapping.Guard(sql, column, values, message);
   }
 
@@ -107,6 +106,6 @@ public final class PartitionGuard {
     String message = new String(HexFormat.of().parseHex(failure.group(2)), StandardCharsets.UTF_8);
     return failure.group(1).equals(COLUMN_MARKER)
         ? QueryError.of(SqlState.UNDEFINED_COLUMN, message)
-        : QueryError.of(SqlState.CHECK_VIOLATION, message + "; crosswind check prints the value");
+        : TableMapping.Guard.createError(message);
   }
 }

@@ -350,6 +350,42 @@ class MySqlPushdownTest {
         .matches("(?s)220(08|21).*staff.*");
   }
 
+  /** Each input has the columns {@code id}, {@code branch} and {@code value}. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, branch, date_trunc('month', max(hired))::date AS value FROM my.staff GROUP BY 1, 2",
+        "SELECT id, branch, max(note) AS value FROM my.staff GROUP BY 1, 2",
+        "SELECT id, branch, row_number() OVER (PARTITION BY id ORDER BY hired) AS value FROM my.staff",
+        "SELECT id, branch, lag(hired) OVER (PARTITION BY branch ORDER BY id) AS value FROM my.staff",
+        "SELECT DISTINCT ON (id) id, branch, salary AS value FROM my.staff ORDER BY id, seen",
+        "SELECT id, branch, hired + 1 AS value FROM my.staff UNION ALL SELECT 0, '', since FROM pg.managers"
+      })
+  void raisesNoErrorForAHiddenRowBelowAComputationOrSort(String input) {
+    String sql =
+        "SELECT id, value FROM (SELECT s.* FROM (%s) s JOIN pg.managers m ON m.branch = lower(s.branch) AND login = '%s' OFFSET 0) v WHERE id IN (4, 5)";
+    assertThat(fixture.executeQuery(sql.formatted(input, "ana"))).matches("5\\|[-\\w]+");
+    assertThat(fixture.executeQuery(sql.formatted(input, "bob")))
+        .matches("(?s)220(08|21).*staff.*");
+  }
+
+  @Test
+  void failsIfAWindowCopiesAZeroDateToAVisibleRow() {
+    assertThat(
+            fixture.executeQuery(
+                "SELECT previous FROM (SELECT * FROM (SELECT id, lag(hired) OVER (ORDER BY id) AS previous FROM my.staff) s WHERE id = 5 OFFSET 0) v"))
+        .startsWith("22008");
+  }
+
+  /** No date or text leaves the source, but it compares a date of the hidden row. */
+  @Test
+  void raisesNoErrorForAConditionOnAHiddenRowOfAnIntegerJoin() {
+    assertThat(
+            fixture.executeQuery(
+                "SELECT id FROM (SELECT * FROM my.staff WHERE id # 1 IN (SELECT length(login) FROM pg.managers) OFFSET 0) v WHERE id = 4 AND hired < '2030-01-01'"))
+        .isEmpty();
+  }
+
   @Test
   void checksValuesAboveAGroupingOrLimit() {
     String rows =

@@ -266,14 +266,23 @@ class MySqlSourceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the partition's guard runs at the source, before the barrier's condition",
-      withExceptions = AssertionError.class)
   void raisesNoErrorForAHiddenRowOutsideItsPartition() {
-    assertThat(
-            fixture.executeQuery(
-                "SELECT id FROM (SELECT * FROM trusted WHERE lower(region) = 'eu' OFFSET 0) visible WHERE id = 3"))
+    for (String rowFilter : List.of("region = '%s'", "lower(region) = '%s'")) {
+      String rows = "(SELECT * FROM caseless WHERE " + rowFilter + " OFFSET 0) visible";
+      assertThat(fixture.executeQuery("SELECT id FROM " + rows.formatted("us") + " WHERE id = 2"))
+          .isEmpty();
+      assertThat(fixture.executeQuery("SELECT count(*) FROM " + rows.formatted("us")))
+          .isEqualTo("0");
+    }
+    String rows = "(SELECT * FROM trusted WHERE lower(region) = '%s' OFFSET 0) visible";
+    assertThat(fixture.executeQuery("SELECT id FROM " + rows.formatted("eu") + " WHERE id = 3"))
         .isEmpty();
+    for (String sql :
+        List.of(
+            "SELECT id FROM " + rows.formatted("us"),
+            "SELECT region, count(*) FROM (SELECT * FROM trusted WHERE id > 1 OFFSET 0) visible GROUP BY 1")) {
+      assertThat(fixture.executeQuery(sql)).startsWith("23514").contains("source \"my\"");
+    }
   }
 
   @Test

@@ -26,32 +26,35 @@ import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Variable;
 import io.crosswind.planner.algebra.Scalars;
 import io.crosswind.planner.algebra.Types;
+import io.crosswind.planner.dataflow.ErrorFlags;
+import io.crosswind.planner.dataflow.GuardFlags;
 import io.crosswind.planner.dataflow.Orderings;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.locality.Locator;
-import io.crosswind.planner.plan.JavaFunction;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a value that cannot be mapped from raising an error in a row that a barrier hides.
  *
  * <p>If a node evaluates a condition or join inside a barrier, hidden rows leave the source. The
  * gateway then replaces each such value of their table by a marker. A check raises the error for a
- * marker above the barrier, or before any operator other than a condition reads it. See
+ * marker above the barrier, or before any operator other than a condition reads it. If the barrier
+ * may yet hide the row, that operator reads a substitute, and the row gets an error flag. See
  * journal/mysql-unmappable-values.md.
  */
 public final class DeferredErrors {
@@ -60,26 +63,40 @@ public final class DeferredErrors {
 
   private static final Routine LIKE = Routine.ofOperator("~~", "textlike", "text", "text");
 
-  /** The logical tables of a column that may hold a marker, and the marker's error. */
-  private record Origin(Set<TableName> tables, QueryError error) {
+  /** The error for a marker in a column. */
+  private record Origin(QueryError error) {
     Origin merge(Origin other) {
-      return new Origin(
-          Set.copyOf(Sets.union(tables, other.tables)),
-          error.equals(other.error)
-              ? error
-              : QueryError.of(error.sqlState(), error.message() + ", or " + other.error.message()));
+      return equals(other)
+          ? this
+          : new Origin(error.withMessage(error.message() + ", or " + other.error.message()));
     }
   }
 
   /** A subtree, and those of its columns that no check has seen yet. */
   private record Rewritten(Relation relation, Map<Variable, Origin> uncheckedColumns) {}
 
+  /** The sites of the operators that may remove a subtree's rows before they leave a barrier. */
+  private enum Filtering {
+    NONE,
+    AT_SOURCE,
+    AT_NODE
+  }
+
   private final Catalog catalog;
   private final Predicate<TableName> isDeferring;
   private final Locator locator;
+
+  /** Null if only {@link #exposedTables} is used. */
+  private final @Nullable ErrorFlags flags;
+
   private final Set<TableName> exposedTables = new HashSet<>();
 
-  private DeferredErrors(Catalog catalog, Predicate<TableName> isDeferring, Locator locator) {
+  private DeferredErrors(
+      Catalog catalog,
+      Predicate<TableName> isDeferring,
+      Locator locator,
+      @Nullable ErrorFlags flags) {
+    this.flags = flags;
     this.catalog = catalog;
     this.isDeferring = isDeferring;
     this.locator = locator;
@@ -96,50 +113,24 @@ public final class DeferredErrors {
         .allMatch(scan -> listNativeTables(catalog, scan).isEmpty())) {
       return Set.of();
     }
-    var finder = new DeferredErrors(catalog, _ -> true, locator);
-    var _ = finder.rewriteOperator(query, /* isInBarrier= */ false);
-    finder.exposedTables.retainAll(listRestrictedTables(analyzed));
+    var finder = new DeferredErrors(catalog, _ -> true, locator, null);
+    var _ = finder.rewriteOperator(query, /* isInBarrier= */ false, Filtering.NONE);
+    finder.exposedTables.retainAll(GuardFlags.listRestrictedTables(analyzed));
     return Set.copyOf(finder.exposedTables);
-  }
-
-  /** Returns the tables below an {@code OFFSET} without a count, other than a WITH query's own. */
-  private static Set<TableName> listRestrictedTables(Relation analyzed) {
-    Set<Relation> withBarriers = Sets.newIdentityHashSet();
-    Set<TableName> tables = new HashSet<>();
-    Relations.visit(
-        analyzed,
-        operator -> {
-          if (operator instanceof Relation.With with
-              && with.definition() instanceof Limit barrier
-              && barrier.isBarrier()) {
-            withBarriers.add(barrier);
-            findFilteredTable(barrier.input()).ifPresent(tables::add);
-          } else if (operator instanceof Limit limit
-              && limit.count().equals(Limit.NO_COUNT)
-              && !withBarriers.contains(limit)) {
-            Relations.listScans(limit).forEach(scan -> tables.add(scan.table()));
-          }
-        });
-    return tables;
-  }
-
-  /** A WITH query that is not materialized can consist of a policy's barrier over one table. */
-  private static Optional<TableName> findFilteredTable(Relation relation) {
-    return switch (relation) {
-      case Scan scan -> Optional.of(scan.table());
-      case Project _, Filter _ -> findFilteredTable(Relations.listInputs(relation).getFirst());
-      default -> Optional.empty();
-    };
   }
 
   /** Adds a check for each date and text of each scan of {@code deferringTables}. */
   public static Relation addChecks(
-      Relation query, Catalog catalog, Set<TableName> deferringTables, Locator locator) {
+      Relation query,
+      Catalog catalog,
+      Set<TableName> deferringTables,
+      Locator locator,
+      ErrorFlags flags) {
     return deferringTables.isEmpty()
         ? query
         : checkAllColumns(
-            new DeferredErrors(catalog, deferringTables::contains, locator)
-                .rewriteOperator(query, /* isInBarrier= */ false));
+            new DeferredErrors(catalog, deferringTables::contains, locator, flags)
+                .rewriteOperator(query, /* isInBarrier= */ false, Filtering.NONE));
   }
 
   /** Keeps the other characters of {@code text}, because a row filter may read them. */
@@ -151,9 +142,15 @@ public final class DeferredErrors {
    * Above a barrier, a check waits for a grouping or LIMIT, which a source may then evaluate in
    * part.
    */
-  private Rewritten rewriteOperator(Relation operator, boolean isInBarrier) {
+  private Rewritten rewriteOperator(Relation operator, boolean isInBarrier, Filtering filtering) {
     boolean hasHiddenInput = isInBarrier || Relations.isBarrier(operator);
     boolean removesRows = operator instanceof Filter || operator instanceof Join;
+    Filtering inputFiltering =
+        isInBarrier
+                && filtering != Filtering.AT_NODE
+                && (removesRows || operator instanceof DistinctOn)
+            ? locator.isLocal(operator) ? Filtering.AT_SOURCE : Filtering.AT_NODE
+            : filtering;
     boolean acceptsMarkers =
         hasHiddenInput
             || operator instanceof Project
@@ -163,38 +160,38 @@ public final class DeferredErrors {
     List<Relation> inputs = new ArrayList<>();
     List<Rewritten> subtrees =
         Relations.listInputs(operator).stream()
-            .map(input -> rewriteOperator(input, hasHiddenInput))
+            .map(input -> rewriteOperator(input, hasHiddenInput, inputFiltering))
             .map(own -> acceptsMarkers ? own : new Rewritten(checkAllColumns(own), Map.of()))
             .toList();
     for (Rewritten own : subtrees) {
       if (own.uncheckedColumns().isEmpty()) {
         inputs.add(own.relation());
       } else if (operator instanceof Project project) {
-        inputs.add(passThroughProject(project, own, unchecked));
+        inputs.add(passThroughProject(project, own, unchecked, inputFiltering));
       } else if (operator instanceof SetOperation union
           && union.operator() == SetOperator.UNION_ALL) {
         inputs.add(passThroughUnion(union, own, unchecked));
       } else {
         Map<Variable, Origin> computed = new LinkedHashMap<>(own.uncheckedColumns());
         computed.keySet().retainAll(listCheckedInputs(operator, subtrees));
-        inputs.add(checkColumns(own.relation(), computed));
+        inputs.add(checkOrFlagColumns(own.relation(), computed, inputFiltering));
         unchecked.putAll(own.uncheckedColumns());
         unchecked.keySet().removeAll(computed.keySet());
       }
     }
     boolean isAtNode = removesRows && !unchecked.isEmpty() && !locator.isLocal(operator);
-    if (isAtNode) {
-      unchecked.values().forEach(origin -> exposedTables.addAll(origin.tables()));
-    }
     Relation rewritten =
         Relations.mapSubqueries(
             Relations.withInputs(operator, inputs),
-            subquery -> checkAllColumns(rewriteOperator(subquery, hasHiddenInput)));
+            subquery -> checkAllColumns(rewriteOperator(subquery, hasHiddenInput, Filtering.NONE)));
     if (removesRows) {
       rewritten = decodeDates(rewritten, filterDates(unchecked.keySet()));
     }
     if (operator instanceof Scan scan && isDeferring.test(scan.table())) {
       addScanColumns(scan, unchecked);
+      if (filtering == Filtering.AT_NODE && !unchecked.isEmpty()) {
+        exposedTables.add(scan.table());
+      }
     }
     unchecked.keySet().retainAll(Set.copyOf(operator.columns()));
     Map<Variable, Origin> due = new LinkedHashMap<>(unchecked);
@@ -206,7 +203,7 @@ public final class DeferredErrors {
       due.clear();
     }
     unchecked.keySet().removeAll(due.keySet());
-    Relation checked = checkColumns(rewritten, due);
+    Relation checked = checkOrFlagColumns(rewritten, due, filtering);
     return new Rewritten(
         !due.isEmpty() && operator instanceof Limit limit && !limit.order().isEmpty()
             ? new Sort(checked, limit.order())
@@ -288,8 +285,11 @@ public final class DeferredErrors {
   }
 
   /** Returns the input, in which the columns that {@code project} computes with are checked. */
-  private static Relation passThroughProject(
-      Project project, Rewritten input, Map<Variable, Origin> uncheckedOutputs) {
+  private Relation passThroughProject(
+      Project project,
+      Rewritten input,
+      Map<Variable, Origin> uncheckedOutputs,
+      Filtering filtering) {
     Map<Variable, Origin> arguments = new LinkedHashMap<>();
     for (Assignment assignment : project.assignments()) {
       for (Variable variable : Scalars.listVariables(assignment.value())) {
@@ -301,7 +301,7 @@ public final class DeferredErrors {
         }
       }
     }
-    return checkColumns(input.relation(), arguments);
+    return checkOrFlagColumns(input.relation(), arguments, filtering);
   }
 
   private static Relation passThroughUnion(
@@ -335,7 +335,6 @@ public final class DeferredErrors {
         unchecked.put(
             variable,
             new Origin(
-                Set.of(scan.table()),
                 kind.isTemporal()
                     ? OutputColumn.createDateError(source, origin)
                     : OutputColumn.createTextError(source, origin)));
@@ -356,35 +355,48 @@ public final class DeferredErrors {
     return checkColumns(subtree.relation(), subtree.uncheckedColumns());
   }
 
-  /** The barrier keeps the checks above the conditions of {@code input}. */
   private static Relation checkColumns(Relation input, Map<Variable, Origin> columns) {
-    if (columns.isEmpty()) {
-      return input;
-    }
-    return Relations.filter(
-        input instanceof Scan || Relations.isBarrier(input) ? input : Limit.createBarrier(input),
+    return ErrorFlags.applyChecks(
+        input,
         columns.entrySet().stream()
-            .map(column -> createCheck(column.getKey(), column.getValue().error()))
+            .map(column ->
+                ErrorFlags.createCheck(
+                    createMarkerTest(column.getKey()), column.getValue().error()))
             .toList());
   }
 
-  /** IS NOT NULL leaves the estimated row count unchanged. */
-  private static Scalar createCheck(Variable column, QueryError error) {
-    ValueKind kind = ValueKind.of(column.type());
-    Scalar isMarker =
-        kind.isTemporal()
-            ? DateMarkers.createMarkerTest(column)
-            : new Call(
-                LIKE,
-                List.of(column, new Constant("%" + TEXT_MARKER + "%", Types.TEXT)),
-                Types.BOOLEAN);
-    return new Scalar.NullTest(
-        new Call(
-            JavaFunction.CHECK_ROUTINE,
-            List.of(
-                new Scalar.Coalesce(List.of(isMarker, Constant.FALSE), Types.BOOLEAN),
-                new Constant(error.sqlState() + error.message(), Types.TEXT)),
-            Types.BOOLEAN),
-        false);
+  /** A flagged row has the nearest day of its month in place of each marked date. */
+  private Relation checkOrFlagColumns(
+      Relation input, Map<Variable, Origin> columns, Filtering filtering) {
+    if (flags == null || columns.isEmpty() || filtering == Filtering.NONE) {
+      return checkColumns(input, columns);
+    }
+    Map<Variable, Variable> markedDates = new HashMap<>();
+    Map<Scalar, QueryError> errors = new LinkedHashMap<>();
+    columns.forEach((column, origin) -> {
+      if (ValueKind.of(column.type()).isTemporal()) {
+        markedDates.put(column, flags.createVariable(column.type()));
+      }
+      errors.put(createMarkerTest(markedDates.getOrDefault(column, column)), origin.error());
+    });
+    var markers = new DateMarkers(Set.copyOf(markedDates.values()));
+    List<Assignment> assignments = new ArrayList<>();
+    for (Variable column : input.columns()) {
+      assignments.add(
+          new Assignment(column, markers.decodeMarkers(markedDates.getOrDefault(column, column))));
+    }
+    assignments.add(flags.createFlag(errors));
+    Relation renamed =
+        Relations.renameVariables(input, each -> markedDates.getOrDefault(each, each));
+    return Relations.project(new Project(renamed, assignments, false), input.columns());
+  }
+
+  private static Scalar createMarkerTest(Variable column) {
+    return ValueKind.of(column.type()).isTemporal()
+        ? DateMarkers.createMarkerTest(column)
+        : new Call(
+            LIKE,
+            List.of(column, new Constant("%" + TEXT_MARKER + "%", Types.TEXT)),
+            Types.BOOLEAN);
   }
 }

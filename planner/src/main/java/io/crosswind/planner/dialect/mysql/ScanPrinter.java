@@ -2,7 +2,6 @@ package io.crosswind.planner.dialect.mysql;
 
 import io.crosswind.planner.algebra.Scalar.Constant;
 import io.crosswind.planner.algebra.Scalar.Variable;
-import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import io.crosswind.planner.schema.Column;
@@ -22,8 +21,17 @@ record ScanPrinter(SourceTable table, String alias, SqlDialect dialect, boolean 
           variables.get(index), printColumn(columnNames.get(index), variables.get(index).type()));
     }
     TableMapping.Guard guard = table.mapping().guard();
-    if (guard != null) {
+    if (guard != null && !table.mapping().hasGuardFlag()) {
       block.guards.add(printGuard(guard));
+    }
+    int flagIndex = columnNames.indexOf(TableMapping.GUARD_FLAG.name());
+    if (guard != null && flagIndex >= 0) {
+      Variable flag = variables.get(flagIndex);
+      block.columns.put(
+          flag,
+          Operand.ofExpression(
+              "IF(%s, 0, %s)".formatted(printMembership(guard), block.getColumn(flag).sql()),
+              ValueKind.INTEGER));
     }
     return block;
   }
@@ -103,26 +111,33 @@ record ScanPrinter(SourceTable table, String alias, SqlDialect dialect, boolean 
                 SqlState.FEATURE_NOT_SUPPORTED, "a MySQL source cannot evaluate " + expression));
   }
 
-  private String printGuard(TableMapping.Guard guard) {
-    ValueType type =
-        table.columns().stream()
-            .filter(column -> column.name().equals(guard.column()))
-            .map(Column::type)
-            .findFirst()
-            .orElseThrow();
+  private ValueType getGuardedType(TableMapping.Guard guard) {
+    return table.columns().stream()
+        .filter(column -> column.name().equals(guard.column()))
+        .map(Column::type)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns a condition that is true for a row with a declared value. */
+  private String printMembership(TableMapping.Guard guard) {
+    ValueType type = getGuardedType(guard);
     Operand operand = printColumn(guard.column(), type);
-    var comparisons = new ComparisonPrinter(dialect);
-    String isDeclared =
-        comparisons.printMembership(
+    return new ComparisonPrinter(dialect)
+        .printMembership(
             operand.deriveExpression(operand.sql()),
             guard.values().stream().map(value -> new Constant(value, type)).toList());
+  }
+
+  private String printGuard(TableMapping.Guard guard) {
+    Operand operand = printColumn(guard.column(), getGuardedType(guard));
+    String isDeclared = printMembership(guard);
     // While it optimizes, the server evaluates a condition for the constant of an equality, and for
     // the row of NULLs that stands for a missing primary key.
     return StatementTemplate.formatGuard(
         operand.isNotNull() ? "NOT " + isDeclared : isDeclared + " IS NOT TRUE",
-        QueryError.of(
-            SqlState.CHECK_VIOLATION, guard.message() + "; crosswind check prints the value"),
-        !comparisons.needsRecheck(operand) || !operand.isNotNull());
+        TableMapping.Guard.createError(guard.message()),
+        !new ComparisonPrinter(dialect).needsRecheck(operand) || !operand.isNotNull());
   }
 
   private QueryException createError(String sqlState, String message) {
