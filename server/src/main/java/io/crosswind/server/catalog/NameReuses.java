@@ -8,6 +8,7 @@ import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.LogicalTable;
 import io.crosswind.planner.schema.NameReuse;
 import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.SqlDialect;
 import io.crosswind.planner.schema.TableMapping;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.lexer.SqlLexer;
@@ -68,6 +69,16 @@ final class NameReuses {
         lostColumns.addAll(previousColumns);
       }
       columns.forEach(lostColumns::remove);
+      SourceTable previousTable = previousTables.get(id.name());
+      SourceTable table = tables.get(id.name());
+      if (imported.environment().dialect() != SqlDialect.POSTGRESQL
+          && previousTable != null
+          && table != null) {
+        // A MySQL column has no number, so each release of a name gets a new one.
+        PossibleRenames.inferReleasedNames(previousTable.columns(), table.columns())
+            .forEach(
+                name -> lostColumns.add(new FormerColumn(name, id.oid(), lostColumns.size() + 1)));
+      }
       ids.add(id.withFormerColumns(List.copyOf(lostColumns)));
     }
     return ids;

@@ -10,6 +10,7 @@ import com.google.common.collect.Table;
 import io.crosswind.planner.schema.Catalog;
 import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
+import io.crosswind.planner.schema.SqlDialect;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.PolicyConfig;
@@ -212,6 +213,9 @@ final class PolicyAliases {
         .filter(rename -> rename.formerName().equals(storedName))
         .flatMap(rename -> sourceOids.getOrDefault(rename.name(), List.of()).stream())
         .forEach(oid -> tablesByOrigin.put(new Origin(address, oid), name));
+    listTwins(schema, storedName)
+        .flatMap(twin -> sourceOids.getOrDefault(twin, List.of()).stream())
+        .forEach(oid -> tablesByOrigin.put(new Origin(address, oid), name));
     List<Long> oids = storedName == null ? null : sourceOids.get(storedName);
     if (oids == null) {
       missingTablesByAddress.put(address, name);
@@ -228,6 +232,22 @@ final class PolicyAliases {
     if (oids.isEmpty()) {
       tablesByOrigin.put(new Origin(address, ANY_OID), name);
     }
+  }
+
+  /** No import notices a swap of two MySQL tables that have the same column names. */
+  private static Stream<TableName> listTwins(SourceSchema schema, @Nullable TableName storedName) {
+    if (schema.environment().dialect() == SqlDialect.POSTGRESQL) {
+      return Stream.of();
+    }
+    return schema.tables().stream()
+        .filter(table -> table.name().equals(storedName))
+        .map(table -> PossibleRenames.collectNames(table.columns()))
+        .flatMap(names ->
+            schema.tables().stream()
+                .filter(table ->
+                    table.columns().size() == names.size()
+                        && names.equals(PossibleRenames.collectNames(table.columns()))))
+        .map(SourceTable::name);
   }
 
   private Set<String> listOverlappingTables(SourceTable stored) {

@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.SqlDialect;
@@ -18,12 +19,14 @@ import io.crosswind.server.source.SourceSchema.TableOid;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Infers renames from the definitions of tables that have no lasting identity: those of MySQL, and
@@ -70,38 +73,31 @@ final class PossibleRenames {
     List<AbsentTable> absentTables = listAbsentTables();
     Set<TableName> knownNames = new HashSet<>(tables.keySet());
     absentTables.forEach(absent -> knownNames.add(absent.id().name()));
-    ListMultimap<List<String>, TableName> namesByColumns = ArrayListMultimap.create();
-    if (imported.environment().dialect() != SqlDialect.POSTGRESQL) {
-      previous.tables().forEach(each -> namesByColumns.put(listNames(each.columns()), each.name()));
-      for (AbsentTable absent : previous.nameHistory().absentTables()) {
-        namesByColumns.put(listNames(absent.columns()), absent.id().name());
-      }
-    }
+    boolean isMySql = imported.environment().dialect() != SqlDialect.POSTGRESQL;
     NameHistory history = previous.nameHistory();
     var earlierTables = Multimaps.index(history.tableRenames(), PossibleTableRename::name);
     var earlierColumns = Multimaps.index(history.columnRenames(), PossibleColumnRename::table);
     Set<PossibleTableRename> tableRenames = new LinkedHashSet<>(history.tableRenames());
     Set<PossibleColumnRename> columnRenames = new LinkedHashSet<>(history.columnRenames());
+    if (isMySql) {
+      for (PossibleTableRename rename : inferTableRenames(tables)) {
+        tableRenames.add(rename);
+        earlierTables
+            .get(rename.formerName())
+            .forEach(each ->
+                tableRenames.add(new PossibleTableRename(each.formerName(), rename.name())));
+      }
+    }
     for (TableOid id : imported.tableOids()) {
       SourceTable table = tables.get(id.name());
       List<Column> previousColumns = findPreviousColumns(id.name());
       if (table == null || listNames(previousColumns).equals(listNames(table.columns()))) {
         continue;
       }
-      List<TableName> candidates = namesByColumns.get(listNames(table.columns()));
-      for (TableName name : candidates) {
-        if (candidates.size() <= MAX_CANDIDATE_COUNT || id.name().name().contains(name.name())) {
-          tableRenames.add(new PossibleTableRename(name, id.name()));
-          earlierTables
-              .get(name)
-              .forEach(
-                  each -> tableRenames.add(new PossibleTableRename(each.formerName(), id.name())));
-        }
-      }
       if (hasColumnIdentity(id)) {
         continue;
       }
-      for (ColumnRename rename : inferRenames(previousColumns, table.columns())) {
+      for (ColumnRename rename : inferRenames(previousColumns, table.columns(), isMySql)) {
         columnRenames.add(new PossibleColumnRename(id.name(), rename));
         earlierColumns.get(id.name()).stream()
             .map(PossibleColumnRename::rename)
@@ -114,6 +110,63 @@ final class PossibleRenames {
         absentTables,
         tableRenames.stream().filter(each -> knownNames.contains(each.name())).toList(),
         columnRenames.stream().filter(each -> knownNames.contains(each.table())).toList());
+  }
+
+  /**
+   * Matches the former columns of each table with the current ones of the others. {@link
+   * PolicyAliases} needs no history while two tables have equal columns.
+   */
+  private List<PossibleTableRename> inferTableRenames(Map<TableName, SourceTable> tables) {
+    Map<TableName, Set<String>> formerColumns = new LinkedHashMap<>();
+    absentTablesByName.forEach(
+        (name, each) -> formerColumns.put(name, collectNames(each.columns())));
+    previousTables.forEach((name, each) -> formerColumns.put(name, collectNames(each.columns())));
+    ListMultimap<Set<String>, TableName> namesByColumns = ArrayListMultimap.create();
+    tables.forEach((name, each) -> namesByColumns.put(collectNames(each.columns()), name));
+    List<PossibleTableRename> renames = new ArrayList<>();
+    Sets.union(previousTables.keySet(), tables.keySet())
+        .forEach(name -> {
+          SourceTable before = previousTables.get(name);
+          SourceTable after = tables.get(name);
+          Set<String> columnsBefore = before == null ? Set.of() : collectNames(before.columns());
+          Set<String> columnsAfter = after == null ? Set.of() : collectNames(after.columns());
+          if (columnsBefore.equals(columnsAfter)) {
+            return;
+          }
+          // The table may have been swapped with one that has not changed.
+          renames.addAll(
+              limitCandidates(
+                  namesByColumns.get(columnsBefore).stream()
+                      .map(twin -> new PossibleTableRename(name, twin))));
+          renames.addAll(
+              limitCandidates(
+                  formerColumns.entrySet().stream()
+                      .filter(former ->
+                          !former.getKey().equals(name)
+                              && (before == null
+                                  ? isSimilar(
+                                      former.getKey(), former.getValue(), name, columnsAfter)
+                                  : former.getValue().equals(columnsAfter)))
+                      .map(former -> new PossibleTableRename(former.getKey(), name))));
+        });
+    return renames;
+  }
+
+  /** A migration may also alter the table that it renames. */
+  private static boolean isSimilar(
+      TableName formerName, Set<String> formerColumns, TableName name, Set<String> columns) {
+    return (2 * formerColumns.size() > columns.size() && columns.containsAll(formerColumns))
+        || (name.name().contains(formerName.name())
+            && 2 * Sets.intersection(formerColumns, columns).size() > formerColumns.size());
+  }
+
+  private static List<PossibleTableRename> limitCandidates(Stream<PossibleTableRename> renames) {
+    List<PossibleTableRename> candidates = renames.toList();
+    return candidates.stream()
+        .filter(each ->
+            candidates.size() <= MAX_CANDIDATE_COUNT
+                || each.name().name().contains(each.formerName().name()))
+        .toList();
   }
 
   private List<AbsentTable> listAbsentTables() {
@@ -149,8 +202,12 @@ final class PossibleRenames {
   /**
    * A renamed column keeps its position or its type. If its name has not moved, it is beside the
    * new column of that name.
+   *
+   * @param canMoveColumns whether DDL can move a column, so that any added one may be the former
+   *     owner of a name that is still in its position
    */
-  static List<ColumnRename> inferRenames(List<Column> previousColumns, List<Column> columns) {
+  static List<ColumnRename> inferRenames(
+      List<Column> previousColumns, List<Column> columns, boolean canMoveColumns) {
     List<String> previousNames = listNames(previousColumns);
     List<String> names = listNames(columns);
     List<String> previousOrder = previousNames.stream().filter(names::contains).toList();
@@ -163,6 +220,10 @@ final class PossibleRenames {
       boolean isAdded = !previousNames.contains(column.name());
       for (int formerIndex = 0; formerIndex < previousColumns.size(); formerIndex++) {
         Column former = previousColumns.get(formerIndex);
+        if (canMoveColumns && isAdded && getTypeCategory(former).equals(getTypeCategory(column))) {
+          renames.add(new ColumnRename(former.name(), column.name()));
+          continue;
+        }
         if (formerIndex != index && !(isAdded && former.type().equals(column.type()))) {
           continue;
         }
@@ -178,6 +239,44 @@ final class PossibleRenames {
       keptCount += isAdded ? 0 : 1;
     }
     return renames;
+  }
+
+  /**
+   * Returns the names that have left their columns: those that are missing, and those whose
+   * position a column of the same type has taken. An appended column takes no position.
+   */
+  static List<String> inferReleasedNames(List<Column> previousColumns, List<Column> columns) {
+    List<String> previousNames = listNames(previousColumns);
+    List<String> names = listNames(columns);
+    List<String> previousOrder = previousNames.stream().filter(names::contains).toList();
+    Set<String> releasedNames = new LinkedHashSet<>(previousNames);
+    names.forEach(releasedNames::remove);
+    // The number of remaining names before the column.
+    int keptCount = 0;
+    for (Column column : columns) {
+      if (keptCount < previousOrder.size()) {
+        Column former = previousColumns.get(previousNames.indexOf(previousOrder.get(keptCount)));
+        if (!former.name().equals(column.name()) && former.type().equals(column.type())) {
+          releasedNames.add(former.name());
+        }
+      }
+      keptCount += previousNames.contains(column.name()) ? 1 : 0;
+    }
+    return List.copyOf(releasedNames);
+  }
+
+  /** A rename may also convert the column to another type of its category. */
+  private static String getTypeCategory(Column column) {
+    return switch (column.type().name().replaceFirst("[ (].*", "")) {
+      case "smallint", "integer", "bigint", "numeric", "real", "double" -> "number";
+      case "date", "timestamp" -> "time";
+      case "character", "text", "json", "bytea", "uuid" -> "string";
+      case String name -> name;
+    };
+  }
+
+  static Set<String> collectNames(List<Column> columns) {
+    return Set.copyOf(listNames(columns));
   }
 
   private static Set<Long> listOids(SourceSchema schema) {

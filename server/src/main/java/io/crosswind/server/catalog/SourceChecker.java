@@ -287,7 +287,8 @@ public final class SourceChecker {
         || state.findCheck(declaration).map(PartitionCheck::isProven).orElse(false)) {
       return;
     }
-    if (partition.values().isEmpty()) {
+    boolean hasValues = !partition.values().isEmpty();
+    if (!hasValues && schema.environment().dialect() == SqlDialect.POSTGRESQL) {
       report.addWarning(
           subject
               + "no constraint lists the values of %1$s and excludes NULL, so no query skips it. Add one there: CHECK (%1$s IS NOT NULL AND %1$s IN (...))"
@@ -297,7 +298,9 @@ public final class SourceChecker {
           subject
               + "no constraint proves its values, so %s. %s\n  %s"
                   .formatted(
-                      table.trustsValues() ? "queries skip it on trust" : "no query skips it",
+                      table.trustsValues() && hasValues
+                          ? "queries skip it on trust"
+                          : "no query skips it",
                       stored.traits().isView() ? "Add this to the table behind it:" : "Run there:",
                       inspections
                           .driver()
@@ -310,7 +313,7 @@ public final class SourceChecker {
                               schema,
                               stored,
                               expression,
-                              partition.values())));
+                              hasValues ? partition.values() : List.of("..."))));
     }
   }
 

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RenameHistoryTest {
   private static final TableName ORDERS = new TableName("public", "orders");
@@ -76,7 +75,8 @@ class RenameHistoryTest {
   void infersTheNewNamesOfAColumnWithoutIdentity(
       String previousNames, String names, String expectedNames) {
     assertThat(
-            PossibleRenames.inferRenames(createColumns(previousNames), createColumns(names))
+            PossibleRenames.inferRenames(
+                    createColumns(previousNames), createColumns(names), /* canMoveColumns= */ false)
                 .stream()
                 .filter(rename -> rename.formerName().equals("card"))
                 .map(SourceSchema.ColumnRename::name)
@@ -85,14 +85,30 @@ class RenameHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the definitions equal those before and after an ADD COLUMN",
-      withExceptions = AssertionError.class)
   void infersARenameThatMovesAColumnAndRefillsItsPosition() {
     assertThat(
             PossibleRenames.inferRenames(
-                createColumns("id card note"), createColumns("id card note old")))
+                createColumns("id card note"),
+                createColumns("id card note old"),
+                /* canMoveColumns= */ true))
         .contains(new SourceSchema.ColumnRename("card", "old"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "id card note, id note, card",
+    "id card note, id old note, card",
+    "id card note, id old card note, card",
+    "id card note, id old note card, card",
+    "id card note, id card note added, ''"
+  })
+  void infersThatANameHasLeftItsColumn(String previousNames, String names, String expectedName) {
+    assertThat(
+            PossibleRenames.inferReleasedNames(createColumns(previousNames), createColumns(names))
+                .stream()
+                .findFirst()
+                .orElse(""))
+        .isEqualTo(expectedName);
   }
 
   private static List<Column> createColumns(String names) {

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A gateway's connections under errors, wide rows and changes of the server. The last tests replace
@@ -161,6 +160,26 @@ class MySqlConnectionTest {
   }
 
   @Test
+  @Order(4)
+  void leavesAServerOnlyIfAnotherOneRejectsItsLogins() {
+    relay.setTarget(current.getReaderUrl());
+    waitUntil(() -> executeQuery(ROLE_SQL).equals("current"));
+    try {
+      former.executeSql("ALTER USER reader ACCOUNT LOCK");
+      current.executeSql("ALTER USER reader ACCOUNT LOCK");
+      int connectionCount = relay.getConnectionCount();
+      waitUntil(() -> relay.getConnectionCount() >= connectionCount + 3);
+      assertThat(executeQuery(ROLE_SQL)).isEqualTo("current");
+
+      relay.setTarget(former.getReaderUrl());
+      waitUntil(() -> !executeQuery(ROLE_SQL).equals("current"));
+    } finally {
+      former.executeSql("ALTER USER reader ACCOUNT UNLOCK");
+      current.executeSql("ALTER USER reader ACCOUNT UNLOCK");
+    }
+  }
+
+  @Test
   @Order(5)
   void refusesAReplicaWhoseLagIsUnknown() {
     String privilege = getPrivilege();
@@ -198,9 +217,6 @@ class MySqlConnectionTest {
 
   @Test
   @Order(8)
-  @ExpectedToFail(
-      value = "without the privilege, a restarted replica shows the status of a primary",
-      withExceptions = AssertionError.class)
   void refusesAWritableMySqlReplicaAfterARestart() {
     assumeTrue(getProduct() == MySqlProduct.MYSQL);
     current.crash();

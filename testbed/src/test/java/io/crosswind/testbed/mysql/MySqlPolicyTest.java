@@ -33,7 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @SuppressWarnings("NullAway.Init")
 class MySqlPolicyTest {
-  private static final List<String> MASKED_TABLES = List.of("cards", "badges", "pins", "keycodes");
+  private static final List<String> MASKED_TABLES =
+      List.of("cards", "badges", "pins", "keycodes", "moved", "swapped", "reused", "altered");
 
   private Fleet fleet;
   private MySqlServer server;
@@ -51,6 +52,8 @@ class MySqlPolicyTest {
           "CREATE TABLE %1$s (number TEXT, %1$s_id INT); INSERT INTO %1$s VALUES ('secret', 1)"
               .formatted(table));
     }
+    server.executeSql(
+        "ALTER TABLE moved ADD note INT; CREATE TABLE standby LIKE swapped; CREATE TABLE leftover LIKE reused");
     String passwordFile = Files.writeString(directory.resolve("password"), "reader\n").toString();
     Map<String, String> urls =
         Map.of(
@@ -114,9 +117,51 @@ class MySqlPolicyTest {
 
   @Test
   void addedColumnNeedsNoMask() {
-    server.executeSql("ALTER TABLE keycodes ADD note TEXT DEFAULT 'new'");
+    server.executeSql("ALTER TABLE keycodes ADD note INT DEFAULT 7");
 
-    assertThat(waitForImport("SELECT number, note FROM keycodes")).isEqualTo("x|new");
+    assertThat(waitForImport("SELECT number, note FROM keycodes")).isEqualTo("x|7");
+  }
+
+  @Test
+  void renamedColumnKeepsItsMaskWhenItIsMovedAndItsPositionIsUsedAgain() {
+    server.executeSql(
+        "ALTER TABLE moved CHANGE number old_number VARCHAR(9) AFTER note, ADD number TEXT FIRST");
+
+    assertThat(waitForImport("SELECT old_number FROM moved")).contains("55000", "needs a mask too");
+    for (String sql :
+        List.of(
+            "TABLE moved",
+            "SELECT to_json(m) FROM moved m",
+            "SELECT count(*) FROM moved WHERE old_number = 'secret'",
+            "WITH w AS MATERIALIZED (TABLE moved) SELECT (SELECT max(old_number) FROM w)")) {
+      assertThat(executeQuery(sql)).as(sql).contains("55000");
+    }
+    assertThat(executeQuery("SELECT number, moved_id FROM moved")).isEqualTo("x|1");
+  }
+
+  @Test
+  void tableStaysHiddenAfterASwap() {
+    server.executeSql("RENAME TABLE swapped TO swap, standby TO swapped, swap TO standby");
+    assertThat(executeQuery("TABLE my.standby")).contains("42501", "no wildcard grants it");
+
+    server.executeSql("ALTER TABLE swapped ADD note INT");
+    assertThat(waitForImport("SELECT note FROM swapped")).isEmpty();
+    assertThat(executeQuery("TABLE my.standby")).contains("42501", "no wildcard grants it");
+  }
+
+  @Test
+  void renamedTableStaysHiddenIfItIsAlteredOrHasTheNameOfADroppedOne() {
+    server.executeSql("DROP TABLE leftover");
+    waitUntil(() -> executeQuery("TABLE my.leftover").startsWith("42P01"));
+    server.executeSql(
+        """
+        CREATE TABLE next_reused LIKE reused; ALTER TABLE next_reused ADD note INT; CREATE TABLE next_altered LIKE altered;
+        RENAME TABLE reused TO leftover, next_reused TO reused, altered TO archive, next_altered TO altered;
+        ALTER TABLE archive ADD archived_on DATE\
+        """);
+
+    assertThat(waitForImport("TABLE my.leftover")).contains("42501", "no wildcard grants it");
+    assertThat(waitForImport("TABLE my.archive")).contains("42501", "no wildcard grants it");
   }
 
   @Test

@@ -8,12 +8,14 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** A TCP proxy on the loopback address, whose new connections can lead to another server. */
 final class MySqlRelay implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final Consumer<String> requestListener;
+  private final AtomicInteger connectionCount = new AtomicInteger();
   private volatile URI target;
 
   /** {@code requestListener} gets a client's bytes before the server does. */
@@ -29,6 +31,10 @@ final class MySqlRelay implements AutoCloseable {
         .replace(target.getHost() + ":" + target.getPort(), "127.0.0.1:" + listener.getLocalPort());
   }
 
+  int getConnectionCount() {
+    return connectionCount.get();
+  }
+
   /** Leaves the open connections as they are. */
   void setTarget(String url) {
     target = URI.create(url);
@@ -38,6 +44,7 @@ final class MySqlRelay implements AutoCloseable {
     while (!listener.isClosed()) {
       try {
         Socket client = listener.accept();
+        connectionCount.incrementAndGet();
         var server = new Socket(target.getHost(), target.getPort());
         Thread.startVirtualThread(() -> copyBytes(client, server, requestListener));
         Thread.startVirtualThread(() -> copyBytes(server, client, _ -> {}));

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The promises of docs/mysql.md, through SQL at a real node. MariaDbSourceTest repeats them. */
 @Timeout(240)
@@ -317,9 +316,6 @@ class MySqlSourceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "MySQL's columns have no numbers that a rename keeps",
-      withExceptions = AssertionError.class)
   void savedViewNeverReadsAnotherColumnOfTheSameName() throws SQLException {
     fixture.server.executeSql("CREATE TABLE prices AS SELECT 100 AS amount");
     waitUntil(() -> fixture.executeQuery("TABLE my.prices").equals("100"));
@@ -330,7 +326,14 @@ class MySqlSourceTest {
     fixture.server.executeSql("ALTER TABLE prices RENAME COLUMN amount TO net");
     fixture.server.executeSql("ALTER TABLE prices ADD amount INT DEFAULT 119");
     waitUntil(() -> fixture.executeQuery("SELECT net, amount FROM my.prices").equals("100|119"));
-    assertThat(fixture.executeQuery("TABLE amounts")).isNotEqualTo("119");
+    assertThat(fixture.executeQuery("TABLE amounts")).startsWith("55000");
+    try (Connection connection = fixture.openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE OR REPLACE VIEW amounts AS SELECT amount FROM my.prices");
+    }
+    fixture.server.executeSql("ALTER TABLE prices ADD tax INT DEFAULT 19");
+    waitUntil(() -> fixture.executeQuery("SELECT tax FROM my.prices").equals("19"));
+    assertThat(fixture.executeQuery("TABLE amounts")).isEqualTo("119");
   }
 
   @Test

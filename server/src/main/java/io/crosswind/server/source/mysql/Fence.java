@@ -81,8 +81,13 @@ final class Fence {
     MySqlConnection.Row state =
         worker
             .executeQuery(
-                "SELECT %s, %s, GET_LOCK('%s slot %d', 0)"
-                    .formatted(formatHolder("owner"), formatHolder("slot " + slot), prefix, slot))
+                "SET wait_timeout = %d; SELECT %s, %s, GET_LOCK('%s slot %d', 0)"
+                    .formatted(
+                        MySqlConnector.POOLED_TIMEOUT.toSeconds(),
+                        formatHolder("owner"),
+                        formatHolder("slot " + slot),
+                        prefix,
+                        slot))
             .getFirst();
     if (state.getLong(0) != controlId) {
       throw createFencedFailure();

@@ -10,23 +10,31 @@ import org.jspecify.annotations.Nullable;
 final class LoginTracker {
   private final MySqlConnector connector;
   private volatile @Nullable String rejectedPassword;
+  private volatile boolean hasLastLoginFailed;
 
   LoginTracker(MySqlConnector connector) {
     this.connector = connector;
   }
 
   MySqlConnection openConnection() {
-    String password = readPassword();
+    String password = null;
     try {
+      password = readPassword();
       MySqlConnection connection = connector.openConnection();
+      hasLastLoginFailed = false;
       rejectedPassword = null;
       return connection;
     } catch (QueryException failure) {
+      hasLastLoginFailed = true;
       if (failure.getError().sqlState().equals(SqlState.INVALID_PASSWORD)) {
         rejectedPassword = password;
       }
       throw failure;
     }
+  }
+
+  boolean hasLastLoginFailed() {
+    return hasLastLoginFailed;
   }
 
   /** Returns whether the server has rejected the current password, and accepted no login since. */

@@ -25,8 +25,11 @@ record MySqlConnector(
   /** How long the server tolerates silence on a connection that holds a lock. */
   static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(15);
 
-  /** The same for a pooled connection, which the pool closes earlier. */
-  static final Duration IDLE_TIMEOUT = Duration.ofMinutes(20);
+  /** The same for a pooled connection, whose slot no gateway with another account can free. */
+  static final Duration POOLED_TIMEOUT = Duration.ofSeconds(30);
+
+  /** The same for a connection that holds no lock. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(20);
 
   /** How long a statement may run, unless it is a stage's. */
   static final Duration STATEMENT_TIMEOUT = Duration.ofMinutes(5);

@@ -18,6 +18,7 @@ final class MySqlErrors {
   static final int QUERY_INTERRUPTED = 1317;
   static final int VALUE_OUT_OF_RANGE = 1690;
   static final int MYSQL_STATEMENT_TIMEOUT = 3024;
+  static final int MULTIPLE_CHANNELS = 3079;
 
   private MySqlErrors() {}
 

@@ -22,17 +22,24 @@ final class MySqlPing {
 
   /** Returns whether the server has sent a packet within {@code timeout}. */
   static boolean pingServer(String host, int port, Duration timeout) {
+    return readGreeting(host, port, timeout).length > 0;
+  }
+
+  /**
+   * Returns the payload of the server's first packet, which is empty after a failure or timeout.
+   */
+  static byte[] readGreeting(String host, int port, Duration timeout) {
     var socket = new Socket();
-    boolean hasAnswered = false;
+    byte[] greeting = {};
     try {
       socket.connect(new InetSocketAddress(host, port), (int) timeout.toMillis());
       socket.setSoTimeout((int) timeout.toMillis());
-      hasAnswered = readPacketType(socket) >= 0;
-      return hasAnswered;
+      greeting = readPacket(socket);
+      return greeting;
     } catch (IOException _) {
-      return false;
+      return greeting;
     } finally {
-      boolean needsGreeting = !hasAnswered;
+      boolean needsGreeting = greeting.length == 0;
       Thread.startVirtualThread(() -> completeHandshake(socket, needsGreeting));
     }
   }
@@ -71,15 +78,19 @@ final class MySqlPing {
     return ((char) payload.length() + "\0\0\1" + payload).getBytes(ISO_8859_1);
   }
 
-  /** Consumes a packet of under 64 KiB, and returns its first byte, or -1 if there is none. */
+  /** Consumes a packet, and returns its first byte, or -1 if there is none. */
   private static int readPacketType(Socket socket) throws IOException {
+    byte[] payload = readPacket(socket);
+    return payload.length == 0 ? -1 : Byte.toUnsignedInt(payload[0]);
+  }
+
+  /** Returns the payload of a packet of under 64 KiB, which is empty at the end of the stream. */
+  private static byte[] readPacket(Socket socket) throws IOException {
     InputStream input = socket.getInputStream();
     byte[] header = input.readNBytes(HEADER_BYTE_COUNT);
-    if (header.length < HEADER_BYTE_COUNT) {
-      return -1;
-    }
-    byte[] payload =
-        input.readNBytes(Byte.toUnsignedInt(header[0]) | Byte.toUnsignedInt(header[1]) << 8);
-    return payload.length == 0 ? -1 : Byte.toUnsignedInt(payload[0]);
+    return input.readNBytes(
+        header.length < HEADER_BYTE_COUNT
+            ? 0
+            : Byte.toUnsignedInt(header[0]) | Byte.toUnsignedInt(header[1]) << 8);
   }
 }

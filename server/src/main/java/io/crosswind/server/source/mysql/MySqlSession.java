@@ -41,7 +41,7 @@ final class MySqlSession implements ServerSession {
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(1_500);
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
 
-  /** Only a new login shows that the address has moved to another server. */
+  /** Only a new connection shows that the address has moved to another server. */
   private static final Duration IDENTITY_INTERVAL = Duration.ofSeconds(4);
 
   private static final Duration UNRESPONSIVE_TIMEOUT = Duration.ofSeconds(3);
@@ -471,6 +471,7 @@ final class MySqlSession implements ServerSession {
         endPausesOfSentResults();
         workers.closeIdleWorkers(
             roundTripSeconds > FAR_ROUND_TRIP_SECONDS ? FAR_IDLE_TIMEOUT : NEAR_IDLE_TIMEOUT);
+        workers.sendKeepalives();
       }
       if (!logins.isPasswordRejected()) {
         workers.ensureRecentLogin(IDENTITY_INTERVAL);
@@ -478,6 +479,9 @@ final class MySqlSession implements ServerSession {
       if (System.nanoTime() - roleCheckNanos > IDENTITY_INTERVAL.toNanos()) {
         roleCheckNanos = System.nanoTime();
         checkRole();
+        if (logins.hasLastLoginFailed()) {
+          Thread.startVirtualThread(this::checkAddress);
+        }
       }
       // Set before the transactions are read, so that no new one is missed.
       isIdle = true;
@@ -506,6 +510,18 @@ final class MySqlSession implements ServerSession {
       statements.stream()
           .filter(statement -> idleIds.contains(statement.connectionId()))
           .forEach(statement -> statement.listener().endPauses());
+    } catch (QueryException _) {
+      // The loss of the connection has closed the session.
+    }
+  }
+
+  private void checkAddress() {
+    try {
+      if (AddressCheck.hasMoved(getServer().url().hosts().getFirst(), control)) {
+        sessionToken.cancel(
+            SourceErrors.createTransientError(
+                SqlState.CONNECTION_FAILURE, "the address leads to another server"));
+      }
     } catch (QueryException _) {
       // The loss of the connection has closed the session.
     }

@@ -56,7 +56,7 @@ record MySqlTableInspector(MySqlConnection connection, SourceTable table)
     if (column == null
         || !canProveValues(dialect, table, column)
         || !values.stream().allMatch(value -> value.matches(PLAIN_TEXT_REGEX))) {
-      return "-- No constraint can prove these values at this server; trust_values skips it without a proof.";
+      return "-- No constraint can prove these values at this server. Map the column to a constant, or declare its values and set trust_values.";
     }
     String name =
         MySqlText.quoteIdentifier(

@@ -17,6 +17,17 @@ final class Replication {
       SHOW GLOBAL VARIABLES LIKE 'read_only'\
       """;
 
+  /**
+   * A restart resets those signs on MySQL. This fails if there is a named channel. It is NULL
+   * unless the default channel's applier runs, and has yet to read a log or reads one of such a
+   * name. A source's log usually has a default name, or that of its replica's log.
+   */
+  private static final String APPLIER_SQL =
+      """
+      SELECT COALESCE(SOURCE_POS_WAIT('binlog.0', 0, 0.001), SOURCE_POS_WAIT('mysql-bin.0', 0, 0.001),
+        SOURCE_POS_WAIT(CONCAT(SUBSTRING_INDEX(@@log_bin_basename, '/', -1), '.0'), 0, 0.001))\
+      """;
+
   private Replication() {}
 
   /**
@@ -77,6 +88,18 @@ final class Replication {
     List<List<MySqlConnection.Row>> results = new ArrayList<>();
     connection.executeScript(SIGNS_SQL, results);
     return !results.getLast().getFirst().getString(1).equals("OFF")
-        || results.getFirst().stream().anyMatch(row -> Double.parseDouble(row.getString(1)) > 0);
+        || results.getFirst().stream().anyMatch(row -> Double.parseDouble(row.getString(1)) > 0)
+        || (connection.getDialect() == SqlDialect.MYSQL && hasChannel(connection));
+  }
+
+  private static boolean hasChannel(MySqlConnection connection) {
+    try {
+      return connection.executeQuery(APPLIER_SQL).getFirst().values().getFirst() != null;
+    } catch (QueryException failure) {
+      if (MySqlErrors.getErrorNumber(failure) != MySqlErrors.MULTIPLE_CHANNELS) {
+        throw failure;
+      }
+      return true;
+    }
   }
 }

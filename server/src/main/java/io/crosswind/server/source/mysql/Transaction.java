@@ -215,7 +215,7 @@ final class Transaction {
     worker.executeQuery(
         "ROLLBACK; SET wait_timeout = %d; %s"
             .formatted(
-                MySqlConnector.IDLE_TIMEOUT.toSeconds(),
+                MySqlConnector.POOLED_TIMEOUT.toSeconds(),
                 worker.formatTimeout(MySqlConnector.STATEMENT_TIMEOUT)));
   }
 

@@ -1,10 +1,11 @@
 package io.crosswind.server.source.mysql;
 
+import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.concurrent.CancellationToken;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,10 @@ import java.util.function.IntFunction;
 
 /** The connections that run statements, each in a numbered slot. Thread-safe. */
 final class WorkerPool {
-  private record IdleWorker(MySqlConnection connection, long releaseNanos) {}
+  private static final Duration KEEPALIVE_INTERVAL = MySqlConnector.POOLED_TIMEOUT.dividedBy(3);
+
+  /** {@code useNanos} is the time of the release or of a later keepalive. */
+  private record IdleWorker(MySqlConnection connection, long releaseNanos, long useNanos) {}
 
   private final IntFunction<MySqlConnection> opener;
   private final ControlConnection control;
@@ -22,10 +26,15 @@ final class WorkerPool {
   private final BitSet usedSlots = new BitSet();
 
   /** The most recently used first. */
-  private final Deque<IdleWorker> idleWorkers = new ArrayDeque<>();
+  private final List<IdleWorker> idleWorkers = new ArrayList<>();
 
   private CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
   private int maxSize;
+  private int pendingKeepaliveCount;
+
+  /** Follows the slot of the last failed login, which an earlier gateway may still hold. */
+  private int preferredSlot;
+
   private long lastLoginNanos = System.nanoTime();
 
   /** Whether the next released connection must make room for a login. */
@@ -63,7 +72,9 @@ final class WorkerPool {
           return idleWorkers.removeFirst().connection();
         }
         change =
-            usedSlots.cardinality() < maxSize ? startLogin(/* keepsWorker= */ true) : nextChange;
+            usedSlots.cardinality() < maxSize && pendingKeepaliveCount == 0
+                ? startLogin(/* keepsWorker= */ true)
+                : nextChange;
       }
       cancellation.await(change);
     }
@@ -71,6 +82,10 @@ final class WorkerPool {
 
   /** {@code worker} is outside any transaction, or closed. */
   synchronized void releaseWorker(MySqlConnection worker) {
+    returnWorker(worker, System.nanoTime());
+  }
+
+  private void returnWorker(MySqlConnection worker, long releaseNanos) {
     if (worker.isClosed()
         || sessionToken.isCancelled()
         || usedSlots.cardinality() > maxSize
@@ -78,9 +93,34 @@ final class WorkerPool {
       isLoginDue = false;
       removeWorker(worker);
     } else {
-      idleWorkers.addFirst(new IdleWorker(worker, System.nanoTime()));
+      idleWorkers.add(new IdleWorker(worker, releaseNanos, System.nanoTime()));
+      idleWorkers.sort(Comparator.comparingLong(IdleWorker::releaseNanos).reversed());
     }
     signalChange();
+  }
+
+  /** Keeps the server from ending the idle connections. Does not block. */
+  synchronized void sendKeepalives() {
+    for (IdleWorker idle : List.copyOf(idleWorkers)) {
+      if (System.nanoTime() - idle.useNanos() > KEEPALIVE_INTERVAL.toNanos()) {
+        idleWorkers.remove(idle);
+        pendingKeepaliveCount++;
+        Thread.startVirtualThread(() -> sendKeepalive(idle));
+      }
+    }
+  }
+
+  private void sendKeepalive(IdleWorker idle) {
+    try {
+      idle.connection().executeQuery("DO 0");
+    } catch (QueryException _) {
+      idle.connection().close();
+    } finally {
+      synchronized (this) {
+        pendingKeepaliveCount--;
+        returnWorker(idle.connection(), idle.releaseNanos());
+      }
+    }
   }
 
   /** Closes the connections that have been idle for {@code timeout}. */
@@ -121,12 +161,14 @@ final class WorkerPool {
   private CompletableFuture<Boolean> startLogin(boolean keepsWorker) {
     lastLoginNanos = System.nanoTime();
     isLoginDue = false;
-    int slot = usedSlots.nextClearBit(0);
+    int slot =
+        usedSlots.nextClearBit(usedSlots.nextClearBit(preferredSlot) < maxSize ? preferredSlot : 0);
     usedSlots.set(slot);
     return CompletableFuture.supplyAsync(() -> opener.apply(slot), Thread::startVirtualThread)
         .whenComplete((worker, _) -> {
           synchronized (this) {
             if (worker == null) {
+              preferredSlot = slot + 1;
               usedSlots.clear(slot);
               signalChange();
             } else {

@@ -1,11 +1,15 @@
 package io.crosswind.server.sql.policy;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
+import io.crosswind.planner.algebra.Relations;
+import io.crosswind.planner.algebra.VariableAllocator;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
+import io.crosswind.planner.rules.Normalizer;
 import io.crosswind.planner.rules.SourceFunctions;
 import io.crosswind.planner.schema.Column;
 import io.crosswind.planner.schema.LogicalTable;
@@ -26,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +89,7 @@ public record UserRights(User user, CatalogPolicies catalog, boolean hasHadPolic
                         .formatted(table.name()))
                 .withKind(QueryError.Kind.SCHEMA_CHANGED));
       }
-      checkRenamedColumns(table);
+      checkRenamedColumns(query, table);
       for (String missingName : catalog.missingTables().get(table)) {
         if (isRestricted(missingName)) {
           throw new QueryException(
@@ -134,18 +139,24 @@ public record UserRights(User user, CatalogPolicies catalog, boolean hasHadPolic
         .or(() -> selectPolicies().findChangedTable(access));
   }
 
-  /** A mask would otherwise hide the new column of its name, and show the renamed one. */
-  private void checkRenamedColumns(TableName table) {
+  /**
+   * A mask would otherwise hide the new column of its name, and show the renamed one. Only a query
+   * that reads the latter fails.
+   */
+  private void checkRenamedColumns(AnalyzedQuery query, TableName table) {
     SetMultimap<String, String> formerNames = catalog.formerColumnNames().get(table);
     LogicalTable definition = catalog.tables().get(table);
     if (formerNames == null || definition == null) {
       return;
     }
+    Supplier<Set<String>> usedNames = Suppliers.memoize(() -> listUsedColumns(query, table));
     for (PolicyConfig policy : selectPolicies().listPolicies(table)) {
       for (Column column : definition.columns()) {
         Set<String> maskedNames =
             Sets.intersection(formerNames.get(column.name()), policy.masks().keySet());
-        if (!maskedNames.isEmpty() && !policy.masks().containsKey(column.name())) {
+        if (!maskedNames.isEmpty()
+            && !policy.masks().containsKey(column.name())
+            && usedNames.get().contains(column.name())) {
           throw new QueryException(
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
               "a policy of table \"%s\" is invalid: the masked column \"%s\" may have been renamed to \"%s\", which needs a mask too; the column's own name as its mask shows its values"
@@ -153,6 +164,14 @@ public record UserRights(User user, CatalogPolicies catalog, boolean hasHadPolic
         }
       }
     }
+  }
+
+  private static Set<String> listUsedColumns(AnalyzedQuery query, TableName table) {
+    var allocator = new VariableAllocator(query.nextVariableId());
+    return Relations.listScans(Normalizer.flatten(query.relation(), allocator)).stream()
+        .filter(scan -> scan.table().equals(table))
+        .flatMap(scan -> scan.columnNames().stream())
+        .collect(Collectors.toSet());
   }
 
   /** Returns whether the policies of {@code table}, which has some, hide anything from the user. */
