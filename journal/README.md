@@ -54,6 +54,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Execution: what the fault checker found](execution-failures.md)
 - [Queries larger than the spill space](execution-bounded-spools.md)
 - [Exports that pause for their clients](execution-paused-statements.md)
+- [What bounds a stuck query](execution-liveness.md)
 - [Forced spills, and stages that restart](execution-forced-spills.md)
 - [Execution: hedges, and what an overrun means](execution-hedges.md)
 - [Execution: when to switch, and to what](execution-plan-switches.md)

@@ -30,7 +30,7 @@ The pause is in `SlotListener`, which every dialect's rows pass. It ends with th
 ## Why waiting cannot deadlock
 - A writer waits for a reader that reads now, and that reader waits only for its own consumers. Such a chain ends at a client or at an operator that consumes.
 - A chain that ends at a paused client holds connections. Paused chunks do not count against the cores' chunk limit, so other scans run beside them, but they leave the connections that are reserved for short statements. Once the rest are held, admission sees a stall and refuses long statements. A scan that starts on a half-full node runs its first chunk alone, so it usually pauses on one connection.
-- A union's later branch is the one wait for a reader that does not read. It pauses only if no stage that this would pause feeds an earlier branch (`IndependentStreams`). The first version left that to the timeout below, but a paused common statement still delivered its 32 kB a second, which counted as progress: a query of 0.5 s ran until its timeout. The current branch may also need a connection or a slot of the paused one, which the plan does not show, so `InputConcatenator` lets the later branches go on once the current one has been silent for 30 s while the union's own consumer is ready. They must then fit, as they always had to.
+- A union's later branch is the one wait for a reader that does not read. It pauses only if no stage that this would pause feeds an earlier branch (`IndependentStreams`). The first version left that to the timeout below, but a paused common statement still delivered its 32 kB a second, which counted as progress: a query of 0.5 s ran until its timeout. The current branch may also need a connection or a slot of the paused one, which the plan does not show, so `InputConcatenator` lets the later branches go on once the current one has been silent for 30 s while the union's own consumer is ready and [no stage below it is at work](bugs/bug-union-behind-a-silent-branch.md). They must then fit, as they always had to.
 
 ## Shared results
 | Option | Verdict |

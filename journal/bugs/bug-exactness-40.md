@@ -20,4 +20,7 @@ Three more runs of the seed's first 40 queries on new nodes had no timeout.
 A reading of the coordinator's and the worker's switch, retry and cancellation paths found no lost wake-up. Seeds 9100 to 9110 had no timeout. Seed 9111
 (`--layout single_node --queries 700 --variant forced_switches`, at low priority on saturated cores) had three. They were slow plans, not stalls: see bug-exactness-seed-9111.md.
 
+A second reading, of cancelled stages that a later plan needs, reused streams, skipped assignments and operator slots, found none either. Two paths are silent and long enough, but neither was shown to be the cause: a retry whose search finds a source unreachable repeats for 20 s, and forced reviews search without a budget, at about 2 s each on that node.
+If the cause is a stall of the protocol, [the coordinator](../execution-liveness.md) now logs its graph and retries after 10 s.
+
 **Test.** `ForcedSwitchStallTest` runs the query on 8 connections of a new node, as an `@IntermittentFailure`. It has not stalled so far.

@@ -12,6 +12,6 @@
  * anything that it still needs is an error.
  *
  * <p>Thread safety: each execution has one thread that applies reports, and its state is guarded by
- * the {@code Execution}'s monitor.
+ * the {@code Execution}'s monitor. That thread searches for a retry's plan without the monitor.
  */
 package io.crosswind.server.execution.coordinator;
