@@ -38,7 +38,8 @@ final class RenameHistory {
               ? id
               : restoreHistory(returned, imported.withTables(List.of(table)), id));
     }
-    return imported.withHistory(ids, finder.createHistory());
+    return imported.withHistory(
+        ids, finder.createHistory().withSystemId(imported.nameHistory().systemId()));
   }
 
   /** Compares the only table of {@code imported} with its state before its absence. */
@@ -83,6 +84,7 @@ final class RenameHistory {
                   && listColumnNames(namesake, previousTables).equals(columnNames)) {
                 boolean mayBeRenamed =
                     previousId != null
+                        && !previous.nameHistory().isOfOtherServer(imported.nameHistory())
                         && listColumnNames(previousId, previousTables).equals(columnNames);
                 return mergeRenames(
                     id, mayBeRenamed ? List.of(namesake, previousId) : List.of(namesake));

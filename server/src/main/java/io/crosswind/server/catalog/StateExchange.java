@@ -31,6 +31,7 @@ final class StateExchange {
   private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofSeconds(10);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(3);
+  private static final int FIRST_RECOVERY_ATTEMPT_COUNT = 4;
 
   private final Supplier<ClusterConfig> config;
   private final Membership membership;
@@ -118,21 +119,32 @@ final class StateExchange {
   List<SourceState> collectStates(String source) {
     List<SourceState> collected = new ArrayList<>();
     Optional.ofNullable(states.get(source)).ifPresent(collected::add);
+    // Without a schema, the next import would have no record of renames, and replace the peers'.
+    boolean hasSchema = collected.stream().anyMatch(state -> state.schema() != null);
     List<CompletableFuture<StateResponse>> responses =
         listPeers().stream()
             .filter(membership::isAlive)
             .map(node ->
-                exchange
-                    .call(
-                        node,
-                        createRequest(source, false, config.get()),
-                        StateResponse.class,
-                        RECOVERY_TIMEOUT)
-                    .exceptionally(_ -> new StateResponse(null)))
+                hasSchema
+                    ? requestState(node, source, RECOVERY_TIMEOUT, 1)
+                    : requestState(node, source, CALL_TIMEOUT, FIRST_RECOVERY_ATTEMPT_COUNT))
             .toList();
     responses.forEach(
         response -> Optional.ofNullable(response.join().state()).ifPresent(collected::add));
     return collected;
+  }
+
+  /** Doubles {@code timeout} for each further attempt. A failure returns no state. */
+  private CompletableFuture<StateResponse> requestState(
+      String node, String source, Duration timeout, int attemptCount) {
+    return exchange
+        .call(node, createRequest(source, false, config.get()), StateResponse.class, timeout)
+        .exceptionallyCompose(_ ->
+            attemptCount > 1
+                    && !exchange.isRouteSilent(node, exchange.findRelay(node, 0))
+                    && !shutdown.isCancelled()
+                ? requestState(node, source, timeout.multipliedBy(2), attemptCount - 1)
+                : CompletableFuture.completedFuture(new StateResponse(null)));
   }
 
   StateRequest createRequest(String source, boolean isRefresh, ClusterConfig declaringConfig) {

@@ -44,10 +44,14 @@ final class StateStore {
 
   private static final String LOCALE_FILE = "default-locale-v1.json";
 
+  /** Has the states that earlier releases cached. */
   private final Path directory;
 
-  /** Unlike the cache in {@link #directory}, bindings cannot be imported again. */
+  /** Has what cannot be imported again. */
   private final Path bindingsDirectory;
+
+  /** Is in {@link #bindingsDirectory}, because a schema has the record of renames. */
+  private final Path statesDirectory;
 
   private final Map<String, TableBindings> savedBindings = new HashMap<>();
   private boolean isClosed;
@@ -55,10 +59,11 @@ final class StateStore {
   StateStore(Path directory) {
     this.directory = directory;
     bindingsDirectory = directory.resolveSibling(directory.getFileName() + "-bindings");
+    statesDirectory = bindingsDirectory.resolve("schemas");
   }
 
   Optional<SourceState> loadState(String source) {
-    return readFile(directory.resolve(source + FILE_SUFFIX), SourceState.class)
+    return readFile(statesDirectory.resolve(source + FILE_SUFFIX), SourceState.class)
         .or(() -> readEarlierState(source + VERSION_8_SUFFIX))
         .or(() -> readEarlierState(source + VERSION_7_SUFFIX))
         .or(() ->
@@ -141,7 +146,7 @@ final class StateStore {
         writeFile(bindingsDirectory, source + BINDINGS_SUFFIX, state.bindings());
         savedBindings.put(source, state.bindings());
       }
-      writeFile(directory, source + FILE_SUFFIX, state);
+      writeFile(statesDirectory, source + FILE_SUFFIX, state);
       Files.deleteIfExists(directory.resolve(source + VERSION_8_SUFFIX));
       Files.deleteIfExists(directory.resolve(source + VERSION_7_SUFFIX));
     } catch (IOException failure) {

@@ -103,12 +103,37 @@ public record SourceSchema(
    * What earlier imports saw, and {@link TableOid} cannot record.
    *
    * @param absentTables the tables that were dropped or became unreadable, oldest first
+   * @param systemId the system identifier of the server whose OIDs the last import saw; empty if it
+   *     is unknown
    */
   public record NameHistory(
       List<AbsentTable> absentTables,
       List<PossibleTableRename> tableRenames,
-      List<PossibleColumnRename> columnRenames) {
+      List<PossibleColumnRename> columnRenames,
+      String systemId) {
     public static final NameHistory EMPTY = new NameHistory(List.of(), List.of(), List.of());
+
+    /** A stored history may lack {@code systemId}. */
+    public NameHistory {
+      systemId = Objects.requireNonNullElse(systemId, "");
+    }
+
+    /** Creates the history of an unknown server. */
+    public NameHistory(
+        List<AbsentTable> absentTables,
+        List<PossibleTableRename> tableRenames,
+        List<PossibleColumnRename> columnRenames) {
+      this(absentTables, tableRenames, columnRenames, "");
+    }
+
+    public NameHistory withSystemId(String newSystemId) {
+      return new NameHistory(absentTables, tableRenames, columnRenames, newSystemId);
+    }
+
+    /** Returns false if either server is unknown. */
+    public boolean isOfOtherServer(NameHistory other) {
+      return !systemId.isEmpty() && !other.systemId.isEmpty() && !systemId.equals(other.systemId);
+    }
   }
 
   public record AbsentTable(TableOid id, List<Column> columns) {}

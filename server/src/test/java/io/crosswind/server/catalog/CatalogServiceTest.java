@@ -392,7 +392,7 @@ class CatalogServiceTest {
     startNodes(createConfig("b", TABLES));
     closeResources();
     server.executeScript("a", "CREATE TABLE public.orders (LIKE \"Other\".orders)");
-    MoreFiles.deleteRecursively(directory.resolve("n0"));
+    MoreFiles.deleteRecursively(directory.resolve("n0-bindings", "schemas"));
     ClusterConfig config = createConfig("b", TABLES);
     CatalogService peer = startNode(config, "n1");
     for (CatalogService service : List.of(startNode(config, "n0"), peer)) {
@@ -414,8 +414,8 @@ class CatalogServiceTest {
     startNodes(createConfig("b", TABLES));
     closeResources();
     server.executeScript("a", "CREATE TABLE public.orders (LIKE \"Other\".orders)");
-    MoreFiles.deleteRecursively(directory.resolve("n0"));
-    MoreFiles.deleteRecursively(directory.resolve("n1"));
+    MoreFiles.deleteRecursively(directory.resolve("n0-bindings", "schemas"));
+    MoreFiles.deleteRecursively(directory.resolve("n1-bindings", "schemas"));
     LogicalTable orders = startNodes(createConfig("b", TABLES)).getCatalog().tables().get(ORDERS);
     assertThat(orders.partitions().getFirst().table().name().schema()).isEqualTo("Other");
   }
@@ -905,7 +905,8 @@ class CatalogServiceTest {
     startNodes(createConfig("b", TABLES));
     closeResources();
     for (String node : List.of("n0", "n1")) {
-      try (var cacheFiles = Files.newDirectoryStream(directory.resolve(node), "b.v*.json")) {
+      try (var cacheFiles =
+          Files.newDirectoryStream(directory.resolve(node + "-bindings", "schemas"), "b.v*.json")) {
         for (Path file : cacheFiles) {
           JsonNode cache = new ObjectMapper().readTree(file.toFile());
           var types = (ArrayNode) cache.at("/schema/types");

@@ -84,7 +84,8 @@ class RenamedColumnTest {
     ALL_NODES.forEach(cluster::stopNode);
     executeSql("crm", "ALTER TABLE restarted DROP COLUMN status");
     MoreFiles.deleteRecursively(
-        cluster.getDataDirectory(0).resolve("catalog"), RecursiveDeleteOption.ALLOW_INSECURE);
+        cluster.getDataDirectory(0).resolve("catalog-bindings/schemas"),
+        RecursiveDeleteOption.ALLOW_INSECURE);
 
     for (int nodeIndex : ALL_NODES) {
       cluster.startNode(nodeIndex, RenamedColumnTest::addTables);

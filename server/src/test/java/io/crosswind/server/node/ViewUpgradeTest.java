@@ -61,7 +61,8 @@ class ViewUpgradeTest {
       // Without its cached schemas, the restarted node has only the log's record of each name.
       cluster.stopNode(0);
       MoreFiles.deleteRecursively(
-          cluster.getDataDirectory(0).resolve("catalog"), RecursiveDeleteOption.ALLOW_INSECURE);
+          cluster.getDataDirectory(0).resolve("catalog-bindings/schemas"),
+          RecursiveDeleteOption.ALLOW_INSECURE);
       cluster
           .getSource()
           .executeScript(

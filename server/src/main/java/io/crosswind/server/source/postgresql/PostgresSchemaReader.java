@@ -142,7 +142,7 @@ record PostgresSchemaReader(
             parseRows(results.get(7), SourceSchema.TableOid.class),
             parseRows(results.get(8), ForeignKey.class),
             parseRows(results.get(9), ExtensionFunction.class),
-            SourceSchema.NameHistory.EMPTY);
+            SourceSchema.NameHistory.EMPTY.withSystemId(readSystemId()));
     SchemaDigest digest = parseDigest(results.get(10));
     // Privileges are read from the latest catalog, and not from the snapshot.
     boolean hasSameTables =
@@ -155,6 +155,21 @@ record PostgresSchemaReader(
                         .collect(Collectors.toSet()))
             && (oidArray != null || schema.tables().size() == schema.tableOids().size());
     return new DigestedSchema(schema, hasSameTables ? digest : SchemaDigest.UNKNOWN);
+  }
+
+  /** Returns an empty text if the server refuses the function. */
+  private String readSystemId() {
+    try {
+      return executeCommands(Command.of("SELECT (pg_control_system()).system_identifier"))
+          .getFirst()
+          .getFirstRow()
+          .getString(0);
+    } catch (QueryException failure) {
+      if (!connection.isOpen() || cancellation.isCancelled()) {
+        throw failure;
+      }
+      return "";
+    }
   }
 
   @Override
