@@ -240,7 +240,9 @@ final class Portability {
     if (!template.texts().getLast().startsWith(" COLLATE ")) {
       template.operands().forEach(operand -> addComparison(operand.type(), true));
     }
-    if (template.routines().stream().anyMatch(routine -> routine.schema() != null)) {
+    if (template.routines().stream()
+        .anyMatch(routine ->
+            routine.schema() != null && !ScalarPrinter.hasSourceOperator(template, routine))) {
       requirements.add(Feature.PRIVATE_SERVER);
     }
   }

@@ -82,6 +82,16 @@ final class ScalarPrinter {
     return schema == null ? symbol : "OPERATOR(" + schema + "." + symbol + ")";
   }
 
+  /**
+   * Returns whether {@code routine} is an operator of a source's extension that {@code template}
+   * names with its schema, as {@code ANY} does. Printing replaces that schema with the target's.
+   */
+  static boolean hasSourceOperator(Template template, Routine routine) {
+    return routine.isSourceOnly()
+        && routine.syntax() == Routine.Syntax.OPERATOR
+        && template.texts().stream().anyMatch(text -> text.contains(SqlSyntax.formatName(routine)));
+  }
+
   static boolean hasNestedSelect(Scalar node) {
     return node instanceof Subquery
         || (node instanceof Template template && template.texts().getFirst().startsWith("(SELECT"));
@@ -254,10 +264,18 @@ final class ScalarPrinter {
   }
 
   private String printTemplate(Template template) {
-    var sql = new StringBuilder(template.texts().getFirst());
+    List<String> texts = template.texts();
+    for (Routine routine : template.routines()) {
+      if (hasSourceOperator(template, routine)) {
+        String name = formatOperator(target.findSchema(routine), routine.name());
+        texts =
+            texts.stream().map(text -> text.replace(SqlSyntax.formatName(routine), name)).toList();
+      }
+    }
+    var sql = new StringBuilder(texts.getFirst());
     for (int index = 0; index < template.operands().size(); index++) {
       sql.append(printScalar(template.operands().get(index)));
-      sql.append(template.texts().get(index + 1));
+      sql.append(texts.get(index + 1));
     }
     return sql.toString();
   }

@@ -80,11 +80,30 @@ final class OperatorSimplifier {
             .toList());
   }
 
+  /** No source is left to evaluate the aggregates of PostGIS, which are NULL over no rows. */
+  private static Relation removeSourceAggregates(Aggregate aggregate) {
+    List<AggregateCall> keptCalls =
+        aggregate.calls().stream().filter(call -> !call.routine().isSourceOnly()).toList();
+    var kept =
+        new Aggregate(aggregate.input(), aggregate.keys(), aggregate.groupingSets(), keptCalls);
+    return assignColumns(
+        kept,
+        aggregate.columns(),
+        aggregate.columns().stream()
+            .<Scalar>map(
+                each -> kept.columns().contains(each) ? each : new Constant(null, each.type()))
+            .toList());
+  }
+
   private static Relation simplifyAggregate(Aggregate aggregate) {
     if (isEmpty(aggregate.input())
         && !aggregate.keys().isEmpty()
         && aggregate.groupingSets().isEmpty()) {
       return createEmpty(aggregate);
+    }
+    if (isEmpty(aggregate.input())
+        && aggregate.calls().stream().anyMatch(call -> call.routine().isSourceOnly())) {
+      return removeSourceAggregates(aggregate);
     }
     if (aggregate.calls().size() < 2) {
       return aggregate;

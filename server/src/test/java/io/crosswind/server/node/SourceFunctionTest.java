@@ -75,6 +75,7 @@ class SourceFunctionTest {
         "SELECT left(unaccent(name), 9), count(*) FROM sales.firms GROUP BY 1 ORDER BY 1",
         "SELECT id, CASE WHEN id < 3 THEN unaccent(name) END FROM sales.firms WHERE id < 5 ORDER BY id",
         "SELECT id FROM customers c WHERE EXISTS (SELECT FROM sales.firms f WHERE f.id = c.id AND unaccent(f.name) LIKE '%e c%') ORDER BY id",
+        "SELECT id FROM sales.firms WHERE name % ANY (ARRAY['c4ca4238a0b923820dcc509a6f758', 'c81e728d9d4c2f636f067f89cc1']) ORDER BY id",
         "SELECT id FROM customers WHERE ARRAY[id] <@ ARRAY[2, 3] ORDER BY id",
         "SELECT 7 % 4, point(0, 0) <-> '(3,4)', 'a' || 'b'"
       })
@@ -95,6 +96,9 @@ class SourceFunctionTest {
         "SELECT c.name, t.wkt::geography FROM customers c JOIN sales.tours t USING (id) ORDER BY id",
         "SELECT cardinality(points), points[2] FROM customers c LEFT JOIN sales.tours USING (id) ORDER BY id",
         "SELECT id, ARRAY[start, start] FROM customers c JOIN sales.tours USING (id) WHERE random() >= 0 ORDER BY id",
+        "SELECT id FROM sales.stops WHERE location IN ('SRID=4326;POINT(0.1 0)', 'SRID=4326;POINT(0.2 0)') ORDER BY id",
+        "SELECT name, location IN ('SRID=4326;POINT(0.1 0)', NULL) FROM customers JOIN sales.stops USING (id) ORDER BY id",
+        "SELECT name, ST_MakePoint(2, 1) = ANY (points) FROM customers JOIN sales.tours USING (id) ORDER BY id",
         "SELECT round(ST_X(ST_Transform(location, '+proj=merc +datum=WGS84'))) FROM sales.stops WHERE id = 50",
         "SELECT z.id, count(*) FROM sales.zones z JOIN sales.stops s ON ST_Intersects(z.area, s.location) GROUP BY 1 ORDER BY 1"
       })
@@ -108,6 +112,10 @@ class SourceFunctionTest {
       strings = {
         "SELECT ST_Extent(location), ST_AsText(ST_Centroid(ST_Collect(location))) FROM sales.stops",
         "SELECT ST_Union(location), ST_Extent(location) FROM sales.stops WHERE id < 0",
+        "SELECT ST_AsText(ST_Union(area)), count(*), ST_Extent(area), ST_3DExtent(area), ST_Collect(area), ST_MemCollect(area), ST_MemUnion(area),"
+            + " ST_MakeLine(area), ST_Polygonize(area), ST_ClusterIntersecting(area), ST_ClusterWithin(area, 1), ST_Union(area, 1) FROM sales.zones WHERE false",
+        "SELECT id, ST_Extent(area) FROM sales.zones WHERE 1 = 0 GROUP BY ROLLUP (id)",
+        "SELECT ST_Extent(area) FROM sales.zones WHERE 1 = 0",
         "SELECT ST_AsText(ST_Union(area)), ST_AsText(ST_Union(area, 0.5)) FROM sales.zones",
         "SELECT id % 3, ST_AsText(ST_MakeLine(location ORDER BY id DESC) FILTER (WHERE id <> 7)) FROM sales.stops WHERE id < 20 GROUP BY 1 ORDER BY 1",
         "SELECT ST_MakeLine(location) FROM (SELECT location FROM sales.stops WHERE id < 20 ORDER BY id DESC) sorted",
@@ -372,6 +380,20 @@ class SourceFunctionTest {
                   connection,
                   "SELECT left(f.name, 7) FROM plain_firms f JOIN customers USING (id) WHERE id = 1"))
           .containsExactly("Societe");
+    }
+  }
+
+  @Test
+  void comparesWithAnArrayByAnOperatorInAnotherSchema() throws Exception {
+    try (TestCluster other = TestCluster.startUnshared(1)) {
+      other
+          .getSource()
+          .executeScript(
+              "crm",
+              "CREATE SCHEMA addons; GRANT USAGE ON SCHEMA addons TO reader; CREATE EXTENSION pg_trgm SCHEMA addons");
+      String sql = "SELECT count(*) FROM customers WHERE name % ANY (ARRAY['x', 'customer'])";
+
+      TestPostgres.waitUntil(() -> other.runQuery(0, sql).equals("20"));
     }
   }
 
