@@ -51,4 +51,4 @@ The simulations draw link jitter and the planner's ties from one generator, so o
 between 211 and 267 s, and decides whether 500 queries contain one switch or none. The test for a switch therefore causes its own slowdown now.
 
 The probes of a path from a server may be unable to refute a low rate, and plans avoid that path, so holding the rate for ever could exclude a recovered replica. The rate of a saturated
-transfer therefore stays for 10 s more than it has lasted, unless a faster transfer refutes it. The filter alone then needs up to 34 s to return; an older test expected 10.
+transfer therefore stays for 10 s more than it has lasted, unless a faster transfer refutes it. Plans then [see the baseline](bugs/bug-recovered-path-avoided.md).

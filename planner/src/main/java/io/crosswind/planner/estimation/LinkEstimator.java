@@ -66,6 +66,10 @@ public final class LinkEstimator {
   private double lostSegmentCount;
   private double lossUpdateSeconds;
   private double sampleSeconds = Double.NEGATIVE_INFINITY;
+
+  /** The time of the last sample whose delay the sender cannot have caused. */
+  private double upperBoundSeconds = Double.NEGATIVE_INFINITY;
+
   private long changeCount;
 
   /** {@code isPaced} is that of {@link LinkState}. An unpaced sender starts in slow start. */
@@ -188,6 +192,9 @@ public final class LinkEstimator {
                   SLOW_OUTLIER_LIKELIHOOD + (fitsLoss ? lossProbability / 2 : 0));
         });
     sampleSeconds = nowSeconds;
+    if (minSeconds > 0) {
+      upperBoundSeconds = nowSeconds;
+    }
     // A maxSeconds of 0 results from a round trip estimate that is too high, and bounds nothing.
     double minBytesPerSecond = maxSeconds > 0 ? byteCount / (maxSeconds + noiseSeconds) : 0;
     if (minBytesPerSecond > StateFilter.STEP_RATIO * saturatedBytesPerSecond) {
@@ -254,6 +261,9 @@ public final class LinkEstimator {
   private double getRetainedRate(double nowSeconds) {
     double measuredRate =
         isPaced ? 1 / secondsPerByte.getMeasuredValue() : getLastingRate(nowSeconds);
+    if (!isPaced && Double.isInfinite(measuredRate) && isRetestDue(nowSeconds)) {
+      return 1 / secondsPerByte.getBaseline();
+    }
     return measuredRate < computeDegradedRate()
         ? Math.min(measuredRate, getRate(nowSeconds))
         : getRate(nowSeconds);
@@ -269,6 +279,16 @@ public final class LinkEstimator {
                 < MIN_RETENTION_SECONDS + saturationSeconds - firstSaturationSeconds
         ? saturatedBytesPerSecond
         : Double.POSITIVE_INFINITY;
+  }
+
+  /**
+   * Returns whether a low saturated rate has had no confirmation for {@code MIN_RETENTION_SECONDS}.
+   * Only a plan can then test it, and the filter's median would need another 20 s to return.
+   */
+  private boolean isRetestDue(double nowSeconds) {
+    return hasSaturatedRate(nowSeconds)
+        && nowSeconds - upperBoundSeconds > MIN_RETENTION_SECONDS
+        && getRate(nowSeconds) < computeDegradedRate();
   }
 
   private boolean hasSaturatedRate(double nowSeconds) {

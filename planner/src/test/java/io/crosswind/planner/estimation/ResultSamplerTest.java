@@ -113,9 +113,6 @@ class ResultSamplerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a low rate is not forgotten within 14 s",
-      withExceptions = AssertionError.class)
   void keepsALowRateForFourSecondsAndForgetsItInTenMore() {
     sampler.recordSaturatedTransfer(nowSeconds, 1e6, 1);
     sampler.recordSaturatedTransfer(nowSeconds, 1e6, 1);
