@@ -10,6 +10,7 @@ import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.source.SourceSchema;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +36,8 @@ public record TableBindings(
   /** Bounds the removals of the aliases that have no binding. The newest are kept. */
   private static final int MAX_UNBOUND_REMOVAL_COUNT = 1_000;
 
+  private static final int MAX_MISSING_NAME_COUNT = 10_000;
+
   /** Bindings that an earlier release stored lack the last two components. */
   public TableBindings {
     knownColumns = Objects.requireNonNullElse(knownColumns, KnownColumns.EMPTY);
@@ -51,8 +54,8 @@ public record TableBindings(
   /**
    * Gives an alias to each table that has none: its own name if that is free and the table is in
    * schema {@code public} or alone with the name, and otherwise {@code SCHEMA.TABLE}. A binding is
-   * dropped once no schema has a table of its name, unless its alias is in {@code configuredNames}.
-   * See also {@link #hasMoved}.
+   * dropped once no schema has a table of its name, unless several had one, or its alias is in
+   * {@code configuredNames}. See also {@link #hasMoved}.
    */
   TableBindings bindTables(
       List<TableName> tables,
@@ -63,10 +66,12 @@ public record TableBindings(
     Map<String, Long> nameCounts =
         tables.stream().collect(Collectors.groupingBy(TableName::name, Collectors.counting()));
     Map<String, Binding> updated = new TreeMap<>(bindings);
+    Set<String> keptNames =
+        Sets.union(nameCounts.keySet(), listAmbiguousNames(nameCounts.keySet()));
     updated
         .entrySet()
         .removeIf(entry ->
-            !nameCounts.containsKey(entry.getValue().table().name())
+            !keptNames.contains(entry.getValue().table().name())
                 && !configuredNames.contains(entry.getKey()));
     Set<TableName> existing = Set.copyOf(tables);
     updated
@@ -108,6 +113,24 @@ public record TableBindings(
       }
     }
     return create(updated, knownColumns, removals);
+  }
+
+  /**
+   * Returns the newest names outside {@code existingNames} that several schemas had. Their tables
+   * may return in any order, as after a {@code REVOKE} or during a restore.
+   */
+  private Set<String> listAmbiguousNames(Set<String> existingNames) {
+    return bindings.values().stream()
+        .filter(binding -> !existingNames.contains(binding.table().name()))
+        .filter(binding -> {
+          Binding plain = bindings.get(binding.table().name());
+          return plain != null && !plain.table().equals(binding.table());
+        })
+        .sorted(Comparator.comparingLong(Binding::boundMillis).reversed())
+        .map(binding -> binding.table().name())
+        .distinct()
+        .limit(MAX_MISSING_NAME_COUNT)
+        .collect(Collectors.toSet());
   }
 
   private static TableBindings create(

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TableBindingsTest {
@@ -69,6 +70,27 @@ class TableBindingsTest {
                 .table()
                 .schema())
         .isEqualTo("public");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sales, public", "public, sales"})
+  void ambiguousNameKeepsItsTableThroughAnEmptyImport(String firstSchema, String secondSchema) {
+    var first = new TableName(firstSchema, "x");
+    var second = new TableName(secondSchema, "x");
+    List<List<TableName>> imports =
+        List.of(
+            List.of(first),
+            List.of(first, second),
+            List.of(),
+            List.of(),
+            List.of(second),
+            List.of(first, second));
+    TableBindings bindings = TableBindings.EMPTY;
+    for (List<TableName> tables : imports) {
+      bindings = bindings.bindTables(tables, Set.of(), 1, "db", Map.of());
+      assertThat(bindings.isBoundToOwnName(second)).isFalse();
+    }
+    assertThat(bindings.isBoundToOwnName(first)).isTrue();
   }
 
   /** With a negative {@code delayMillis}, the clock of the later gateway is behind. */
