@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,39 @@ class SourceAccessTest {
 
         standby.executeSql("ALTER ROLE reader LOGIN");
         waitForResult(node, "SELECT max(id) FROM shop.orders", "2");
+      }
+    }
+  }
+
+  @Test
+  void databasesOfOneServerShareTheirHostCheck() throws IOException {
+    List<String> databases = List.of("d0", "d1", "d2", "d3");
+    for (String database : databases) {
+      server.executeScript("postgres", "CREATE DATABASE " + database);
+      server.executeScript(database, "CREATE TABLE orders AS SELECT 1 AS id");
+    }
+    try (var standby = new TestStandby(server, "")) {
+      String sources =
+          databases.stream()
+              .map(database ->
+                  "{name: %1$s, region: r0, url: 'postgresql://reader@127.0.0.1:%2$d,127.0.0.1:%3$d/%1$s'}"
+                      .formatted(database, server.getPort(), standby.getPort()))
+              .collect(Collectors.joining(", ", "sources: [", "]\n"));
+      try (var node = new TestNode(directory.resolve("node"), sources)) {
+        databases.forEach(name -> waitForResult(node, "TABLE %s.orders".formatted(name), "1"));
+        await()
+            .atMost(Duration.ofSeconds(30))
+            .during(Duration.ofSeconds(2))
+            .until(() ->
+                standby.queryLong("SELECT count(*) FROM pg_stat_activity WHERE usename = 'reader'")
+                    == 1);
+
+        standby.executeSql("SELECT pg_promote()");
+
+        TestPostgres.waitUntil(() ->
+            standby.queryLong(
+                    "SELECT count(DISTINCT datname) FROM pg_stat_activity WHERE application_name LIKE '% control'")
+                == databases.size());
       }
     }
   }

@@ -52,7 +52,7 @@ final class HostSelector {
   private static final String STATE_SQL =
       """
       SELECT pg_is_in_recovery(), concat(pg_postmaster_start_time(), ' ', current_setting('port')),
-        setting = 'on' AND NOT is_own, is_own
+        setting = 'on' AND NOT is_own, is_own, concat(setting, ' ', source)
       FROM pg_settings, LATERAL (SELECT source IN ('user', 'database user', 'global') AS is_own) AS origin
       WHERE name = 'default_transaction_read_only'\
       """;
@@ -80,6 +80,9 @@ final class HostSelector {
 
   private final PromotionHistory history;
 
+  /** The end of the one poll that serves all sessions, by {@link Answer#formatPollKey}. */
+  private final Map<String, CompletableFuture<Boolean>> pollEnds = new ConcurrentHashMap<>();
+
   /**
    * What one host has answered.
    *
@@ -89,6 +92,7 @@ final class HostSelector {
    * @param instance equal for all addresses of one server
    * @param isFenced whether the server's or database's transactions are read-only by default
    * @param hidesFence whether the role has its own value of that setting
+   * @param fenceState the value of that setting, and its origin
    * @param error null if the login succeeded
    */
   private record Answer(
@@ -99,10 +103,11 @@ final class HostSelector {
       String instance,
       boolean isFenced,
       boolean hidesFence,
+      String fenceState,
       @Nullable QueryError error) {
 
     static Answer ofUnknownState(Connector connector, @Nullable QueryError error) {
-      return new Answer(connector, false, "", 0, "", false, false, error);
+      return new Answer(connector, false, "", 0, "", false, false, "", error);
     }
 
     boolean isPrimary() {
@@ -120,6 +125,11 @@ final class HostSelector {
 
     String formatKey(SourceUrl url) {
       return url.formatHosts() + " " + systemId;
+    }
+
+    /** Is equal for the databases and roles whose answers change together. */
+    String formatPollKey() {
+      return "%s %s %b %d %s".formatted(getHost(), instance, isStandby, timeline, fenceState);
     }
 
     /** Identifies this server's history for as long as it stays fenced. */
@@ -357,21 +367,52 @@ final class HostSelector {
     }
   }
 
+  /**
+   * Gives {@code listener} the host's answer after each change. Of the sessions with equal answers,
+   * one keeps a connection, and the others log in again when its poll ends.
+   */
   private void pollHost(
       Connector connector,
       SourceUrl url,
       Consumer<Answer> listener,
       CancellationToken sessionToken) {
     while (!sessionToken.isCancelled()) {
-      try (PostgresConnection connection = connector.openHostCheck(APPLICATION_NAME);
+      Answer answer = askHost(connector, url);
+      listener.accept(answer);
+      if (answer.error() != null) {
+        Uninterruptibles.sleepUninterruptibly(RECONNECT_DELAY);
+        continue;
+      }
+      var ownEnd = new CompletableFuture<Boolean>();
+      CompletableFuture<Boolean> otherEnd = pollEnds.putIfAbsent(answer.formatPollKey(), ownEnd);
+      try {
+        if (otherEnd == null) {
+          awaitHostChange(answer, url, sessionToken);
+        } else {
+          sessionToken.await(otherEnd.copy());
+        }
+      } catch (QueryException _) {
+        // The next login reports the failure.
+        Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      } finally {
+        pollEnds.remove(answer.formatPollKey(), ownEnd);
+        ownEnd.complete(true);
+      }
+    }
+  }
+
+  /** A pinned connection blocks its pooler's {@code PAUSE}, so it is replaced periodically. */
+  private void awaitHostChange(Answer known, SourceUrl url, CancellationToken sessionToken) {
+    while (!sessionToken.isCancelled()) {
+      try (PostgresConnection connection = known.connector().openHostCheck(APPLICATION_NAME);
           var _ = sessionToken.onCancel(connection::close)) {
-        while (!sessionToken.isCancelled()) {
-          listener.accept(observeHost(connector, connection, url));
+        long endNanos = System.nanoTime() + LoginVerifier.POOLED_LOGIN_INTERVAL.toNanos();
+        while (!connection.isPinned() || System.nanoTime() - endNanos < 0) {
+          if (!observeHost(known.connector(), connection, url).equals(known)) {
+            return;
+          }
           Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         }
-      } catch (QueryException failure) {
-        listener.accept(Answer.ofUnknownState(connector, failure.getError()));
-        Uninterruptibles.sleepUninterruptibly(RECONNECT_DELAY);
       }
     }
   }
@@ -398,6 +439,7 @@ final class HostSelector {
             state.getString(1),
             state.getBoolean(2),
             state.getBoolean(3),
+            state.getString(4),
             null);
     if (!isStandby) {
       history.recordObservation(answer.formatKey(url), answer.toObservation());

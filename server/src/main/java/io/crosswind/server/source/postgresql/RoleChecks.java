@@ -15,7 +15,8 @@ final class RoleChecks {
       UNION ALL
       SELECT 'the role needs: GRANT SELECT ON ' || relname || ' TO ' || quote_ident(current_user)
       FROM pg_class WHERE oid < 16384 AND NOT has_table_privilege(oid, 'SELECT')
-        AND relname IN ('pg_stat_activity', 'pg_locks', 'pg_cursors', 'pg_stat_wal_receiver')
+        AND relname IN ('pg_stat_activity', 'pg_locks', 'pg_cursors', 'pg_stat_wal_receiver',
+          'pg_stat_progress_create_index')
       UNION ALL
       SELECT 'it is configured as a replica, but is not in recovery, so it is never read'
       WHERE $1::boolean AND NOT pg_is_in_recovery()\

@@ -32,12 +32,24 @@ final class StatementMonitor {
   private static final int MAX_PENDING_SAMPLE_COUNT = 3;
   private static final long MAX_ANSWER_DELAY_NANOS = Duration.ofMillis(300).toNanos();
 
+  /**
+   * The backends that block another session. Concurrent DDL waits for the transactions that lock
+   * its table, and blocks nobody itself, so short statements may finish. An index build waits for
+   * all older snapshots instead, which the abort of a statement would not release.
+   */
+  private static final String BLOCKING_PIDS_SQL =
+      """
+      SELECT unnest(pg_blocking_pids(waiter.pid)) FROM pg_locks AS waiter
+      WHERE NOT granted AND (locktype = 'relation'
+        OR (locktype = 'virtualxid' AND waitstart < clock_timestamp() - interval '2 s'
+          AND waiter.pid NOT IN (SELECT pid FROM pg_stat_progress_create_index)))\
+      """;
+
   /** A function that sets its own {@code lock_timeout} may wait longer for an advisory lock. */
   private static final String SAMPLE_SQL =
       """
       SELECT pid, wait_event IS NOT DISTINCT FROM 'ClientWrite',
-             pid IN (SELECT unnest(pg_blocking_pids(waiter.pid)) FROM pg_locks AS waiter
-                     WHERE NOT granted AND locktype = 'relation'),
+             pid IN (%s),
              wait_event_type IS NOT DISTINCT FROM 'IO' OR wait_event IS NOT DISTINCT FROM 'BufferIO',
              wait_event_type IS NOT DISTINCT FROM 'Lock' AND pid IN (SELECT pid FROM pg_locks
                WHERE waitstart < clock_timestamp() - $2::interval
@@ -46,13 +58,12 @@ final class StatementMonitor {
              wait_event_type IS NOT DISTINCT FROM 'Lock'
       FROM pg_stat_get_activity(NULL) WHERE pid = ANY ($1::int[]) AND state <> 'idle'
         AND wait_event IS DISTINCT FROM 'ClientRead'\
-      """;
+      """
+          .formatted(BLOCKING_PIDS_SQL);
 
   private static final String BLOCKERS_SQL =
-      """
-      SELECT pid FROM pg_stat_get_activity(NULL) WHERE state <> 'active' AND pid IN (
-        SELECT unnest(pg_blocking_pids(pid)) FROM pg_locks WHERE NOT granted AND locktype = 'relation')\
-      """;
+      "SELECT pid FROM pg_stat_get_activity(NULL) WHERE state <> 'active' AND pid IN (%s)"
+          .formatted(BLOCKING_PIDS_SQL);
 
   private final ControlConnection control;
   private final BackendSampler sampler;
