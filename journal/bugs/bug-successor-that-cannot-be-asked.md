@@ -9,7 +9,7 @@
 | The role's own `default_transaction_read_only` hid a fence. | An ordinary role cannot read the server's value. | `read-write` refuses such a role, as libpq does. For other targets, two primaries are recorded, and the one that remains is refused. | After such a conflict, the `url` must be edited. |
 
 **Left as limits.** A promoted host that no gateway has ever reached equals a standby that is down, and refusing then would make each listed standby a single point of failure. libpq takes the former primary too.
-`53300` does not count as a failed login, because a role's `CONNECTION LIMIT` below the budget causes it permanently.
+`53300` has [its own rule](bug-full-successor.md).
 
 **Test.** `ServerInstanceTest.leavesAReplacedServerWhoseSuccessorIsDown`; in `SourceAccessTest`, `leavesAFormerPrimaryWhoseSuccessorRejectsLogins`, `neverReturnsToAPrimaryWhoseFenceTheRoleHides` and `readWriteRefusesAFencedServerForAReadOnlyRole`.
 `leavesAFormerPrimaryWhoseSuccessorWasNeverReachable` is expected to fail. `PromotionTest` now stops the promoted server, where it only disabled the role.

@@ -2,16 +2,28 @@
 
 **Found by** a reading of [the check after a snapshot](bug-ddl-after-the-snapshot.md).
 
-**How it showed.** A partition gains a `CHECK` after a query's snapshot, so the statement's plan excludes it. A `DROP CONSTRAINT` waits for the statement's lock, and commits before the final check, which then sees no difference.
-The check follows the `COMMIT` in one pipeline, so this needs a backend that is not scheduled for the whole DDL transaction. The test runs the commands one at a time.
+**How it showed.** A table gains a `CHECK`, `NOT NULL` or unique key after a query's snapshot, so the statement's plan excludes a partition or removes a join. The `DROP` waits for the statement's lock, and commits before the final check, which then sees no difference.
+The check follows the `COMMIT` in one pipeline, so this needs a backend that is not scheduled for the whole DDL transaction. `DROP INDEX CONCURRENTLY` needs no such luck: it invalidates its index while the statement runs. The tests run the commands one at a time.
 
 **Cause.** The catalogs were compared at two instants, neither of them under the statement's locks.
 
-**Fix.** `currtid2` gives the address of a row's latest version, whatever the snapshot. A statement on a parent table reads that of each locked relation's `pg_class` row before its commit and after it, and retries if they differ. Adding or dropping a `CHECK` updates that row.
-A `GRANT` matters only between these two commands, whereas comparing `xmin` would fail every running export.
+**Fix.** `TransientConstraintCheck` lists, before the commit, the catalog rows that are newer than the snapshot. Normally there are none. Otherwise a command on the control connection verifies that they are still current after the final check, which has then seen them too.
 
-**Open.** `NOT NULL` and a unique index do not update that row, and a table without children is not checked. Reading the address of every column's row would multiply the cost by their number. Holding the locks until a second connection has checked would add a round trip to every lookup.
+| Constraint | Its trace under the locks |
+|---|---|
+| `CHECK`, `NOT NULL` | The snapshot's row of the table or column has an `xmax`, and `currtid2` gives a later address. |
+| Unique key | The planner has locked an index that the snapshot lacks. For a plain table, `pg_locks` is read only if `pg_indexes_size`, which sees the latest indexes, exceeds the size of the snapshot's. |
 
-**Cost.** One function call for each locked relation. Statements with large results on a parent table now check their locks too. Not measured.
+| Rejected | Why |
+|---|---|
+| Hashing the latest address of each locked `pg_class` row, before and after the commit (the first fix) | It found only a partition's `CHECK`. |
+| Failing on any newer row | A `GRANT` or `SET DEFAULT` would fail every running export. |
+| Reading `pg_locks` after every lookup | It takes all of the lock manager's partitions, which the source's own traffic needs. |
+| Holding the locks until a second connection has checked | A round trip for every lookup. |
+| Releasing a large result's first rows only while the backend still holds its locks | On a slow link, they would wait for the whole send buffer. |
 
-**Test.** `TableCheckTest.detectsATransientCheckConstraint`. `detectsATransientNotNullConstraint` is expected to fail.
+**Limit.** If a statement with several batches has ended at the server, and the `DROP` commits before the early check, its first rows leave before the error. A `LIMIT` on a node can then finish with them.
+
+**Cost.** One more command for each statement, which reads the sizes of its tables' index files.
+
+**Test.** `TableCheckTest`.

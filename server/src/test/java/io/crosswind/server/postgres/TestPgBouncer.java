@@ -34,6 +34,7 @@ public final class TestPgBouncer implements AutoCloseable {
             listen_port = %d
             unix_socket_dir =
             auth_type = trust
+            admin_users = reader
             auth_file = %s
             %s
             """

@@ -9,13 +9,16 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.plan.Operation;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.SqlText;
+import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.server.batch.Batch;
 import io.crosswind.server.concurrent.CancellationToken;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -48,7 +51,7 @@ class PartitionedScanTest {
     server.executeScript(
         "postgres",
         """
-        DROP TABLE IF EXISTS t, p0;
+        DROP TABLE IF EXISTS t, p0 CASCADE;
         CREATE TABLE t (id int, padding char(500) DEFAULT '') PARTITION BY RANGE (id);
         CREATE TABLE p0 PARTITION OF t FOR VALUES FROM (0) TO (2100) WITH (fillfactor = 10);
         CREATE TABLE nested PARTITION OF t DEFAULT PARTITION BY RANGE (id);
@@ -149,6 +152,69 @@ class PartitionedScanTest {
               () -> TestGateway.executeStatement(lease, statement, new CancellationToken()));
 
       assertThat(failure.getError().kind()).isNotEqualTo(QueryError.Kind.PERMANENT);
+    }
+  }
+
+  /** The new bounds of the default partition exclude all of its rows in the snapshot. */
+  @Test
+  void chunkOutlivesANewPartition() {
+    setConstraintExclusion("on");
+    try {
+      assertThat(
+              countRowsAfterChange(
+                  "p2",
+                  "id BETWEEN 4200 AND 6299",
+                  "DELETE FROM p2; CREATE TABLE p3 PARTITION OF t FOR VALUES FROM (4200) TO (6300)"))
+          .isEqualTo("2100");
+    } finally {
+      setConstraintExclusion("partition");
+    }
+  }
+
+  private static void setConstraintExclusion(String value) {
+    server.executeScript(
+        "postgres", "ALTER SYSTEM SET constraint_exclusion = '%s'".formatted(value));
+    server.executeScript("postgres", "SELECT pg_reload_conf()");
+    TestPostgres.waitUntil(() ->
+        server.queryLong(
+                "SELECT (current_setting('constraint_exclusion') = '%s')::int".formatted(value))
+            == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "p0"})
+  void chunkOutlivesANewInheritanceChild(String parent) {
+    server.executeScript(
+        "postgres",
+        """
+        DROP TABLE t; CREATE TABLE t AS SELECT 1 AS id;
+        CREATE TABLE p0 () INHERITS (t); INSERT INTO p0 VALUES (2); CREATE TABLE p3 AS SELECT 3 AS id\
+        """);
+    assertThat(countRowsAfterChange(parent, "true", "ALTER TABLE p3 INHERIT " + parent))
+        .isEqualTo("1");
+  }
+
+  /** Lists the partitions, applies {@code change}, and then reads {@code partition} as a chunk. */
+  private static String countRowsAfterChange(String partition, String condition, String change) {
+    SourceStatement scan = createScan(condition);
+    ServerSession session = gateway.gateway.findSession("s").orElseThrow();
+    try (SnapshotLease lease = gateway.openSnapshot()) {
+      List<ScannedPartition> partitions =
+          session.listPartitions(
+              scan,
+              scan.tables().getFirst().name(),
+              lookup -> {
+                List<Batch> rows = new ArrayList<>();
+                lease.execute(lookup, () -> {}, rows::add, new CancellationToken());
+                return rows;
+              });
+      server.executeScript("postgres", change);
+      SourceStatement chunk =
+          scan.withPartitions(partitions)
+              .createChunk(new TableName("public", partition), "(0,0)", "(100000,0)", 0, 1);
+      return TestGateway.executeStatement(lease, chunk, new CancellationToken())
+          .getFirst()
+          .getFirst();
     }
   }
 

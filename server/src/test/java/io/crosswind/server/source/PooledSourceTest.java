@@ -2,12 +2,14 @@ package io.crosswind.server.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.server.catalog.TestNode;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPgBouncer;
 import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -111,6 +113,49 @@ class PooledSourceTest {
         assertThat(TestGateway.queryValue(lease, "SELECT current_setting('app.tenant')"))
             .isEqualTo("new");
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"session", "transaction"})
+  void pauseCompletesAfterTheRunningStatement(String poolMode) throws IOException {
+    try (var server = new TestPostgres(TestNode.openDirectory(directory).resolve("source"));
+        var pooler = new TestPgBouncer(directory, server, "pool_mode = " + poolMode);
+        PostgresConnection console = pooler.openConnection("pgbouncer");
+        var gateway =
+            new TestGateway(TestGateway.createConfig(directory, pooler.getPort(), 10), 1)) {
+      try (SnapshotLease lease = gateway.openSnapshot()) {
+        var value =
+            TestGateway.startTask(
+                () -> TestGateway.queryValue(lease, "SELECT 1 FROM pg_sleep(12)"));
+        TestPostgres.waitUntil(() ->
+            server.queryLong("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+                == 1);
+
+        assertThat(
+                CompletableFuture.runAsync(
+                    () -> console.executeScript("PAUSE"), Thread::startVirtualThread))
+            .succeedsWithin(Duration.ofSeconds(45));
+
+        assertThat(value).isCompletedWithValue("1");
+      }
+      console.executeScript("RESUME");
+      TestPostgres.waitUntil(gateway::isReachable);
+      assertThat(TestGateway.queryValue(gateway.openSnapshot(), "SELECT 2")).isEqualTo("2");
+    }
+  }
+
+  /** The gateway's logins are queued as during a pause, but only until it releases a backend. */
+  @Test
+  void snapshotSurvivesAPoolBelowMaxConnections() throws IOException {
+    try (var server = new TestPostgres(TestNode.openDirectory(directory).resolve("source"));
+        var pooler = new TestPgBouncer(directory, server, "default_pool_size = 4");
+        var gateway =
+            new TestGateway(TestGateway.createConfig(directory, pooler.getPort(), 10), 1);
+        SnapshotLease lease = gateway.openSnapshot()) {
+      assertThat(TestGateway.queryValue(lease, "SELECT 1")).isEqualTo("1");
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(12));
+      assertThat(TestGateway.queryValue(lease, "SELECT 2")).isEqualTo("2");
     }
   }
 

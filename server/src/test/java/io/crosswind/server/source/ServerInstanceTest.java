@@ -12,6 +12,7 @@ import io.crosswind.server.postgres.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,43 @@ class ServerInstanceTest {
                   .hasMessageContaining("every login has failed");
             }
           });
+    }
+  }
+
+  /** Every login of both gateways fails with 53300, and each failure must last a minute. */
+  @Test
+  void tellsAFullSuccessorFromItsOwnConnectionLimit(@TempDir Path limitedDirectory)
+      throws IOException {
+    String roleSql = "CREATE ROLE %s LOGIN CONNECTION LIMIT %d IN ROLE pg_read_all_data";
+    oldServer.executeScript("postgres", roleSql.formatted("limited", 3));
+    oldServer.executeScript("postgres", roleSql.formatted("moved", -1));
+    newServer.executeScript("postgres", roleSql.formatted("moved", 0));
+    String sources =
+        "sources: [{name: s, region: r0, url: 'postgresql://%s@127.0.0.1:%d/postgres', max_connections: 10}]\n";
+    try (var proxy = new TestProxy(oldServer.getPort(), Duration.ZERO);
+        var limited =
+            new TestGateway(
+                TestConfigs.createConfig(
+                    limitedDirectory, 1, sources.formatted("limited", oldServer.getPort())),
+                1);
+        var moved =
+            new TestGateway(
+                TestConfigs.createConfig(directory, 1, sources.formatted("moved", proxy.getPort())),
+                1)) {
+      assertThat(queryValue(moved.gateway.openSnapshot("s", true), ORIGIN_SQL)).isEqualTo("old");
+      proxy.setServerPorts(newServer.getPort());
+      await()
+          .atMost(Duration.ofMinutes(3))
+          .pollInterval(Duration.ofSeconds(1))
+          .untilAsserted(() -> {
+            try (SnapshotLease lease = moved.openSnapshot()) {
+              assertThatThrownBy(() -> queryValue(lease, ORIGIN_SQL))
+                  .hasMessageContaining("every login has failed");
+            }
+          });
+      assertThatThrownBy(() -> moved.gateway.readCurrentHashes("s", List.of()))
+          .hasMessageContaining("every login has failed");
+      assertThat(queryValue(limited.openSnapshot(), ORIGIN_SQL)).isEqualTo("old");
     }
   }
 

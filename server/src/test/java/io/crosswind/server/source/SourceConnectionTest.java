@@ -28,6 +28,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -84,6 +86,33 @@ class SourceConnectionTest {
       try (var newer = new TestGateway(config, 2)) {
         assertThat(queryValue(newer.openSnapshot(), "TABLE public.t")).isEqualTo("1");
       }
+    }
+  }
+
+  @Test
+  void yieldsToAConcurrentDetachButNotToAConcurrentIndexBuild() throws IOException {
+    server.executeScript(
+        "postgres",
+        """
+        CREATE TABLE events (id int) PARTITION BY LIST (id);
+        CREATE TABLE events_1 PARTITION OF events FOR VALUES IN (1); INSERT INTO events VALUES (1)\
+        """);
+    String sql = "SELECT id FROM public.events, pg_sleep(%d)";
+    try (var node = new TestGateway(TestGateway.createConfig(directory, server.getPort(), 10), 1)) {
+      var value =
+          startTask(() -> {
+            try (SnapshotLease lease = node.openSnapshot()) {
+              return queryValue(lease, sql.formatted(4));
+            }
+          });
+      waitUntil(() -> server.queryLong(SLEEP_COUNT_SQL) == 1);
+      server.executeScript("postgres", "CREATE INDEX CONCURRENTLY ON events_1 (id)");
+      assertThat(value.join()).isEqualTo("1");
+
+      var error = startTask(() -> getError(node.openSnapshot(), sql.formatted(30)));
+      waitUntil(() -> server.queryLong(SLEEP_COUNT_SQL) == 1);
+      server.executeScript("postgres", "ALTER TABLE events DETACH PARTITION events_1 CONCURRENTLY");
+      assertThat(error.join().message()).contains("blocked another session");
     }
   }
 
@@ -231,6 +260,36 @@ class SourceConnectionTest {
       try (var newer = new TestGateway(older.gateway.getConfig(), 2)) {
         assertThat(queryValue(newer.openSnapshot(), "TABLE public.t")).isEqualTo("1");
         assertThat(countConnections("reader")).as("connections of the previous role").isZero();
+      }
+    }
+  }
+
+  @Test
+  void loginInFlightDoesNotOutlastATakeoverFromAnUnresponsiveGateway() throws IOException {
+    try (var proxy = new TestProxy(server.getPort(), Duration.ZERO);
+        var older = new TestGateway(TestGateway.createConfig(directory, proxy.getPort(), 20), 1);
+        SnapshotLease lease = older.openSnapshot()) {
+      assertThat(queryValue(lease, "TABLE public.t")).isEqualTo("1");
+      var firstLogin = proxy.holdLogins("reader");
+      // More concurrent statements than warm workers cause a login.
+      IntStream.range(0, 6)
+          .mapToObj(_ ->
+              startTask(() -> TestGateway.queryExclusively(lease, "SELECT 1 FROM pg_sleep(0.1)")))
+          .toList()
+          .forEach(CompletableFuture::join);
+      assertThat(firstLogin).succeedsWithin(Duration.ofSeconds(60));
+
+      changeRole(older, "tenth_reader");
+      waitUntil(
+          () -> server.queryLong(SLEEP_COUNT_SQL + " AND application_name LIKE '% watchdog'") == 1);
+      proxy.holdDisconnections();
+
+      try (var newer = new TestGateway(older.gateway.getConfig(), 2)) {
+        assertThat(queryValue(newer.openSnapshot(), "TABLE public.t")).isEqualTo("1");
+        waitUntil(() -> countConnections("reader") == 0);
+        proxy.releaseLogins();
+        waitUntil(() -> countConnections("reader") > 0);
+        await().atMost(Duration.ofSeconds(45)).until(() -> countConnections("reader") == 0);
       }
     }
   }

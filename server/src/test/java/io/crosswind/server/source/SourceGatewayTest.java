@@ -118,7 +118,7 @@ class SourceGatewayTest {
           t | TRANSIENT      | TRUNCATE t
           t | TRANSIENT      | VACUUM FULL t
           t | TRANSIENT      | DROP MATERIALIZED VIEW m; ALTER TABLE t ALTER a TYPE int USING a + 1
-          t | TRANSIENT      | DROP TABLE t CASCADE; CREATE TABLE t (a int, b int)
+          t | SCHEMA_CHANGED | DROP TABLE t CASCADE; CREATE TABLE t (a int, b int)
           p | TRANSIENT      | ALTER TABLE p ATTACH PARTITION p2 FOR VALUES FROM (10) TO (20)
           p | SCHEMA_CHANGED | ALTER TABLE p DETACH PARTITION p1
           v | TRANSIENT      | TRUNCATE p1

@@ -30,6 +30,9 @@ public final class TestProxy implements AutoCloseable {
   private final Duration responseDelay;
   private final AtomicReference<String> heldText = new AtomicReference<>("");
   private final CompletableFuture<Boolean> closing = new CompletableFuture<>();
+  private volatile String heldLoginRole = "";
+  private final CompletableFuture<Boolean> firstHeldLogin = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> loginsAllowed = new CompletableFuture<>();
   private volatile boolean holdsDisconnections;
   private volatile List<Integer> serverPorts;
   private volatile boolean replacesBackendKeyData;
@@ -60,6 +63,19 @@ public final class TestProxy implements AutoCloseable {
   /** Holds back one connection, from its next response that contains {@code text} on. */
   public void holdConnection(String text) {
     heldText.set(text);
+  }
+
+  /**
+   * Holds the start-up packets of {@code role} until {@link #releaseLogins}. Those connections then
+   * stay open and silent, as if their client hung. The result completes with the first packet.
+   */
+  CompletableFuture<Boolean> holdLogins(String role) {
+    heldLoginRole = role;
+    return firstHeldLogin;
+  }
+
+  void releaseLogins() {
+    loginsAllowed.complete(true);
   }
 
   /** Hides from the server that a client has closed its connection, until the proxy closes. */
@@ -94,6 +110,7 @@ public final class TestProxy implements AutoCloseable {
   @Override
   public void close() throws IOException {
     releaseResponses();
+    releaseLogins();
     closing.complete(true);
     listener.close();
   }
@@ -127,6 +144,16 @@ public final class TestProxy implements AutoCloseable {
         String content = new String(buffer, 0, count, ISO_8859_1);
         if (!isResponse && content.contains(" worker\0")) {
           workerSockets.add(from);
+        }
+        if (!isResponse
+            && !heldLoginRole.isEmpty()
+            && content.contains("user\0" + heldLoginRole + "\0")) {
+          droppedSockets.add(to);
+          firstHeldLogin.complete(true);
+          loginsAllowed.join();
+          to.getOutputStream().write(buffer, 0, count);
+          closing.join();
+          return;
         }
         if (invalidatesDisconnectCheck && content.contains(DISCONNECT_CHECK_KEY)) {
           buffer[content.indexOf(DISCONNECT_CHECK_KEY) + DISCONNECT_CHECK_KEY.length()] = 'x';

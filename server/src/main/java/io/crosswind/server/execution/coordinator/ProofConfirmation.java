@@ -8,6 +8,7 @@ import io.crosswind.planner.plan.StageProgress;
 import io.crosswind.planner.rules.UnusedScans;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.catalog.PendingProofs;
+import io.crosswind.server.catalog.PolicyProofs;
 import io.crosswind.server.catalog.ProofChecker;
 import io.crosswind.server.catalog.SourceProbe;
 import io.crosswind.server.concurrent.CancellationToken;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 record ProofConfirmation(PendingProofs proofs) {
   private static final int MAX_UNCACHED_SOURCE_COUNT = 32;
 
-  /** By the identity of {@link #mapProofs}, which queries of the same tables share. */
+  /** By the identity of {@link #mapPartitionProofs}, which queries of the same tables share. */
   private static final Cache<Map<String, List<PartitionProof>>, Double> RECENT_PREDICTIONS =
       Caffeine.newBuilder()
           .weakKeys()
@@ -65,6 +66,15 @@ record ProofConfirmation(PendingProofs proofs) {
    */
   static Map<String, List<PartitionProof>> mapProofs(
       AnalyzedQuery query, CoordinatorServices services) {
+    return PolicyProofs.addProofs(
+        mapPartitionProofs(query, services),
+        query.catalog(),
+        query.tables(),
+        services.config().get());
+  }
+
+  private static Map<String, List<PartitionProof>> mapPartitionProofs(
+      AnalyzedQuery query, CoordinatorServices services) {
     return services
         .catalogService()
         .getProofChecker()
@@ -73,7 +83,7 @@ record ProofConfirmation(PendingProofs proofs) {
 
   /** Returns the round trip to the farthest source that a confirmation waits for. */
   static double predictSeconds(AnalyzedQuery query, CoordinatorServices services) {
-    Map<String, List<PartitionProof>> proofs = mapProofs(query, services);
+    Map<String, List<PartitionProof>> proofs = mapPartitionProofs(query, services);
     return proofs.size() > MAX_UNCACHED_SOURCE_COUNT
         ? RECENT_PREDICTIONS.get(proofs, _ -> predictSeconds(proofs.keySet(), services))
         : predictSeconds(proofs.keySet(), services);

@@ -3,8 +3,11 @@ package io.crosswind.server.source.postgresql;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.server.concurrent.CancellationToken;
+import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.postgres.PostgresConnection;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Opens a session's connections after its first, and cancels or ends their backends. */
@@ -41,14 +44,20 @@ final class BackendManager {
    */
   PostgresConnection openWorker() {
     double heartbeatSeconds = sessionToken.await(monitorControl.sendHeartbeat());
-    PostgresConnection connection = connector.openWorker(fence.getWorkerName());
+    PostgresConnection connection = connector.openUnconfirmedWorker(fence.getWorkerName());
     lostWorkerDetector.addConnection(connection);
     if (heartbeatSeconds > FAR_ROUND_TRIP_SECONDS) {
       connection.enableTrailingSync();
     }
     try {
       CompletableFuture<Double> heartbeat = monitorControl.sendHeartbeat();
-      connection.executePipeline(StatementPipeline.createWarmUpCommands(), sessionToken);
+      List<Command> commands = new ArrayList<>(StatementPipeline.createWarmUpCommands());
+      if (!connection.isPinned()) {
+        commands.add(
+            commands.size() - 1,
+            Connector.createConfirmationCommand(monitorControl.getProcessId()));
+      }
+      connection.executePipeline(commands, sessionToken);
       sessionToken.await(heartbeat);
       return connection;
     } catch (QueryException failure) {
@@ -60,7 +69,7 @@ final class BackendManager {
   /** Opens a connection that only has its {@link LoginState} verified. */
   PostgresConnection openLoginCheck() {
     sessionToken.await(monitorControl.sendHeartbeat());
-    return connector.openWorker(fence.getWorkerName());
+    return connector.openUnconfirmedWorker(fence.getWorkerName());
   }
 
   /** The heartbeats prove what those of {@link #openWorker} do. */

@@ -141,7 +141,28 @@ record Connector(
 
   /** The caller must bound its waits on the connection. */
   PostgresConnection openWorker(String applicationName) {
-    PostgresConnection connection = openConnection(applicationName, "0", SETTINGS, List.of());
+    return openWorker(applicationName, "0");
+  }
+
+  /**
+   * Like {@link #openWorker(String)}, but the server ends an idle direct connection until it has
+   * run {@link #createConfirmationCommand}. A takeover cannot end a login that is in flight.
+   */
+  PostgresConnection openUnconfirmedWorker(String applicationName) {
+    return openWorker(
+        applicationName, requireNonNull(knownAbilities.get()).isDirect() ? SILENCE_MILLIS : "0");
+  }
+
+  /** Has no effect once the backend {@code controlProcessId} has exited. */
+  static Command createConfirmationCommand(int controlProcessId) {
+    return Command.of(
+        "SELECT set_config('idle_session_timeout', '0', false) FROM pg_stat_get_activity($1::int)",
+        Integer.toString(controlProcessId));
+  }
+
+  private PostgresConnection openWorker(String applicationName, String idleTimeoutMillis) {
+    PostgresConnection connection =
+        openConnection(applicationName, idleTimeoutMillis, SETTINGS, List.of());
     connection.setReadTimeout(Duration.ZERO);
     return connection;
   }
@@ -180,6 +201,7 @@ record Connector(
       List<Command> lastCommands) {
     for (int loginCount = 1; ; loginCount++) {
       Abilities abilities = requireNonNull(knownAbilities.get());
+      long startNanos = System.nanoTime();
       try {
         PostgresConnection connection =
             LoginLimiter.runLogin(
@@ -201,7 +223,8 @@ record Connector(
         Abilities remaining = abilities.omitRefused(failure.getError());
         if (remaining.equals(abilities)) {
           if (loginVerifier != null) {
-            loginVerifier.recordFailure(failure.getError());
+            loginVerifier.recordFailure(
+                failure.getError(), Duration.ofNanos(System.nanoTime() - startNanos));
           }
           throw failure.getError().sqlState().equals(SqlState.UNDEFINED_OBJECT)
               ? new QueryException(
@@ -230,6 +253,9 @@ record Connector(
     parameters.put("idle_session_timeout", abilities.isDirect() ? idleTimeoutMillis : "1");
     if (!abilities.checksDisconnect()) {
       parameters.remove(DISCONNECT_CHECK_PARAMETER);
+    }
+    if (loginVerifier != null) {
+      loginVerifier.recordLoginStart();
     }
     PostgresConnection connection =
         logIn(abilities.isDirect() ? parameters : Map.of("application_name", applicationName));

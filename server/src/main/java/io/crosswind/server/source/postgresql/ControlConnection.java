@@ -125,6 +125,10 @@ final class ControlConnection {
     return !connection.isPinned();
   }
 
+  int getProcessId() {
+    return connection.getProcessId();
+  }
+
   boolean isPooled() {
     return connection.isPinned();
   }

@@ -6,8 +6,9 @@ import io.crosswind.server.postgres.Command;
 import java.util.List;
 
 /**
- * The hash of everything that a plan assumes about a table. It is equal on a primary and its
- * replicas, and reads only catalog rows, so it takes no lock on the table.
+ * The hash of everything that a plan assumes about a table. That includes its OID and its parents,
+ * on which policies and saved views depend. It is equal on a primary and its replicas, and reads
+ * only catalog rows, so it takes no lock on the table.
  */
 final class DefinitionHash {
   /** A sample of {@code money}, whose scale and text depend on {@code lc_monetary}. */
@@ -175,6 +176,12 @@ final class DefinitionHash {
   static final String STORED_TABLE_SQL = formatHash("NULL");
 
   /**
+   * The hash of a partition or inheritance member that a chunk reads with {@code ONLY}, and without
+   * using its bounds. Neither a new sibling nor a new child changes it.
+   */
+  static final String ONLY_TABLE_SQL = formatHash("NULL", "NULL");
+
+  /**
    * {@link #SQL} over catalogs that lack the table's indexes, its columns outside {@code $3} and
    * the constraints on only those. A view may rename its inputs' columns, so it keeps all of
    * theirs.
@@ -220,9 +227,18 @@ final class DefinitionHash {
   }
 
   private static String formatHash(String membersSql) {
+    return formatHash(
+        """
+        c.relhassubclass, CASE WHEN c.relispartition THEN ARRAY(%s)::text
+          ELSE ARRAY(SELECT inhparent FROM pg_inherits WHERE inhrelid = c.oid ORDER BY inhseqno)::text END\
+        """
+            .formatted(BOUNDS_SQL.formatted("c.oid")),
+        membersSql);
+  }
+
+  private static String formatHash(String inheritanceSql, String membersSql) {
     return """
-    hashtextextended(concat(c.relkind, c.relhassubclass, c.relrowsecurity, c.relispartition,
-      CASE WHEN c.relispartition THEN ARRAY(%s) END, ARRAY(
+    hashtextextended(concat(c.oid, c.relkind, c.relrowsecurity, c.relispartition, %s, ARRAY(
         SELECT ROW(attnum, attname, atttypid, atttypmod, attnotnull, attcollation, attgenerated,
           CASE WHEN attcollation > 100 THEN attcollation::regcollation END,
           CASE WHEN atttypid IN (790, 791) THEN %s END)
@@ -236,7 +252,6 @@ final class DefinitionHash {
       ARRAY(%s), (%s),
       %s), 0)\
     """
-        .formatted(
-            BOUNDS_SQL.formatted("c.oid"), MONEY_SAMPLE_SQL, TYPES_SQL, DATABASE_SQL, membersSql);
+        .formatted(inheritanceSql, MONEY_SAMPLE_SQL, TYPES_SQL, DATABASE_SQL, membersSql);
   }
 }

@@ -11,6 +11,7 @@ import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.source.SourceErrors;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * journal/source-server-instance.md. Thread-safe.
  */
 final class LoginVerifier {
+  /** Only a new connection can see that a pooler is paused, which blocks its other clients. */
+  static final Duration POOLED_LOGIN_INTERVAL = Duration.ofSeconds(5);
+
   private static final Duration MIN_LOGIN_INTERVAL = Duration.ofSeconds(20);
   private static final Duration LOGIN_INTERVAL_PER_DATABASE = Duration.ofMillis(250);
 
@@ -31,6 +35,19 @@ final class LoginVerifier {
         (SELECT (extract(epoch FROM backend_start) * 1000000)::bigint FROM pg_stat_get_activity(pg_backend_pid()))\
       """;
 
+  /** Whether the server, database or role is near its limit, given that logins also count. */
+  private static final String IS_FULL_SQL =
+      """
+      SELECT (count(*) + 2 >= 0.9 * (current_setting('max_connections')::int
+            - current_setting('superuser_reserved_connections')::int
+            - coalesce(current_setting('reserved_connections', true)::int, 0))
+        OR count(*) FILTER (WHERE datname = current_database()) + 2 >= (
+          SELECT 0.9 * datconnlimit FROM pg_database WHERE datname = current_database() AND datconnlimit >= 0)
+        OR count(*) FILTER (WHERE usename = session_user) + 2 >= (
+          SELECT 0.9 * rolconnlimit FROM pg_roles WHERE rolname = session_user AND rolconnlimit >= 0)) IS TRUE
+      FROM pg_stat_activity WHERE datid IS NOT NULL\
+      """;
+
   private final InstanceHistory history;
   private final CancellationToken sessionToken;
   private volatile @Nullable LoginState firstState;
@@ -39,6 +56,10 @@ final class LoginVerifier {
   /** When the first of the logins failed that no successful one has followed. */
   private @Nullable Long firstFailureNanos;
 
+  /** When the first of the logins began that have had no answer. */
+  private @Nullable Long firstUnansweredNanos;
+
+  private boolean wasLimitExceeded;
   private volatile @Nullable QueryError lastingFailure;
   private volatile long lastRequestNanos = System.nanoTime();
 
@@ -52,9 +73,10 @@ final class LoginVerifier {
    * Returns how often a session logs in, because open connections cannot see that an address has
    * moved.
    */
-  static Duration computeLoginInterval(int databaseCount) {
+  static Duration computeLoginInterval(int databaseCount, boolean isPooled) {
     return Comparators.max(
-        MIN_LOGIN_INTERVAL, LOGIN_INTERVAL_PER_DATABASE.multipliedBy(databaseCount));
+        isPooled ? POOLED_LOGIN_INTERVAL : MIN_LOGIN_INTERVAL,
+        LOGIN_INTERVAL_PER_DATABASE.multipliedBy(databaseCount));
   }
 
   /** Requires that a login has been verified. */
@@ -77,15 +99,33 @@ final class LoginVerifier {
     }
     sessionToken.throwIfCancelled();
     lastLoginNanos = System.nanoTime();
-    firstFailureNanos = null;
-    lastingFailure = null;
+    firstUnansweredNanos = null;
+    clearFailures();
   }
 
-  /** A connection limit does not count, because this session's own connections can exhaust it. */
-  synchronized void recordFailure(QueryError error) {
-    if (error.sqlState().equals(SqlState.TOO_MANY_CONNECTIONS)) {
-      return;
+  private synchronized void clearFailures() {
+    firstFailureNanos = null;
+    lastingFailure = null;
+    wasLimitExceeded = false;
+  }
+
+  synchronized void recordLoginStart() {
+    if (firstUnansweredNanos == null) {
+      firstUnansweredNanos = System.nanoTime();
     }
+  }
+
+  /** Returns for how long logins have been pending or have timed out, or else 0. */
+  synchronized long getUnansweredNanos() {
+    return firstUnansweredNanos == null ? 0 : System.nanoTime() - firstUnansweredNanos;
+  }
+
+  /** Records a login that has failed with {@code error} after {@code duration}. */
+  synchronized void recordFailure(QueryError error, Duration duration) {
+    if (duration.compareTo(Connector.ANSWER_TIMEOUT) < 0) {
+      firstUnansweredNanos = null;
+    }
+    wasLimitExceeded = error.sqlState().equals(SqlState.TOO_MANY_CONNECTIONS);
     if (firstFailureNanos == null) {
       firstFailureNanos = System.nanoTime();
     } else if (System.nanoTime() - firstFailureNanos > MAX_FAILURE_DURATION.toNanos()) {
@@ -132,10 +172,24 @@ final class LoginVerifier {
         });
   }
 
-  /** Returns a command that repeats the comparison on an open connection. */
-  Command createCheckCommand() {
-    return LoginState.createCommand()
-        .withResultListener(result -> compareState(LoginState.parseResult(result)));
+  /**
+   * Returns commands that repeat the comparison on an open connection. They also discount logins
+   * that have failed for a connection limit which the connected server has reached.
+   */
+  synchronized List<Command> createCheckCommands() {
+    Command comparison =
+        LoginState.createCommand()
+            .withResultListener(result -> compareState(LoginState.parseResult(result)));
+    return wasLimitExceeded
+        ? List.of(
+            comparison,
+            Command.of(IS_FULL_SQL)
+                .withResultListener(result -> {
+                  if (result.getFirstRow().getBoolean(0)) {
+                    clearFailures();
+                  }
+                }))
+        : List.of(comparison);
   }
 
   private void compareState(LoginState state) {

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crosswind.planner.schema.SqlText;
 import io.crosswind.planner.schema.TableName;
-import io.crosswind.planner.schema.TableTraits;
 import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.batch.Batch;
 import io.crosswind.server.batch.BatchBuilder;
@@ -32,7 +31,6 @@ final class PartitionLister {
   private static final String PARTITIONS_SQL =
       """
       SELECT coalesce(json_agg(json_build_object('schema', n.nspname, 'name', c.relname, 'hash', %s,
-               'isParent', c.relhassubclass,
                'pageCount', pg_relation_size(c.oid) / current_setting('block_size')::int,
                'isReadable', c.relkind = 'r' AND c.relam = 2 AND NOT c.relrowsecurity
                  AND has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'SELECT'))
@@ -42,7 +40,7 @@ final class PartitionLister {
         SELECT id FROM pg_class c, LATERAL (%s SELECT id FROM member) AS members
         WHERE c.oid = ($1::text[])[1]::regclass)\
       """
-          .formatted(DefinitionHash.SQL, DefinitionHash.MEMBERS_SQL);
+          .formatted(DefinitionHash.ONLY_TABLE_SQL, DefinitionHash.MEMBERS_SQL);
 
   private PartitionLister() {}
 
@@ -71,10 +69,7 @@ final class PartitionLister {
       var name = new TableName(row.path("schema").asText(), row.path("name").asText());
       partitions.add(
           new ScannedPartition(
-              new TableVersion(
-                  name,
-                  row.path("hash").asLong(),
-                  row.path("isParent").asBoolean() ? parentVersion.traits() : TableTraits.STORED),
+              new TableVersion(name, row.path("hash").asLong()),
               isScannedByName.getOrDefault(name.name(), false)
                   ? row.path("pageCount").asLong()
                   : 0));

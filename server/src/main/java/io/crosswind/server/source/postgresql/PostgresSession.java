@@ -47,6 +47,7 @@ final class PostgresSession implements ServerSession {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(200);
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(1_500);
   private static final Duration LOGIN_POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration MAX_WATCHDOG_DELAY = Duration.ofSeconds(2);
   private static final long HEARTBEAT_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** The server ends a control connection that is idle for the silence timeout. */
@@ -64,11 +65,11 @@ final class PostgresSession implements ServerSession {
   private final Fence fence;
   private final CancellationToken sessionToken;
   private final ControlConnection monitorControl;
-  private final int monitorProcessId;
   private final LatenessPolicy latenessPolicy;
   private final ExporterPool exporters;
   private final StatementMonitor statementMonitor;
   private final LostWorkerDetector lostWorkerDetector;
+  private final PoolerPauseDetector pauseDetector;
   private final WorkerPool workers;
   private final HeldTransactionPool heldTransactions;
   private final PoolSizer poolSizer;
@@ -107,7 +108,6 @@ final class PostgresSession implements ServerSession {
     }
     fence.claimServer(first);
     loginState = loginVerifier.getState();
-    monitorProcessId = first.getProcessId();
     monitorControl = new ControlConnection(first, sessionToken);
     latenessPolicy = new LatenessPolicy(connector.server().url().hosts().getFirst());
     controlReader = new ControlReader(server, monitorControl, hasManySessions, sessionToken);
@@ -122,11 +122,13 @@ final class PostgresSession implements ServerSession {
         new BackendManager(
             connector, fence, monitorControl, latenessPolicy, lostWorkerDetector, sessionToken);
     first.setTimeoutExtender(backends::shouldExtendTimeout);
+    pauseDetector = new PoolerPauseDetector(loginVerifier, this::getRoundTripSeconds, sessionToken);
     workers =
         new WorkerPool(
             backends::openWorker,
             backends::openLoginCheck,
             backends::awaitBackendExit,
+            () -> isPooled() && pauseDetector.isLoginQueued(),
             sessionToken);
     heldTransactions = new HeldTransactionPool(this, 1);
     roundTripSeconds = sessionToken.await(monitorControl.sendHeartbeat());
@@ -165,7 +167,8 @@ final class PostgresSession implements ServerSession {
               sessionToken);
       session.poolSizer.start();
       Duration loginInterval =
-          LoginVerifier.computeLoginInterval(poolOptions.settings().sessionCount());
+          LoginVerifier.computeLoginInterval(
+              poolOptions.settings().sessionCount(), session.isPooled());
       Thread.startVirtualThread(() -> session.maintainConnections(loginInterval.toNanos()));
       return session;
     } catch (RuntimeException failure) {
@@ -301,6 +304,7 @@ final class PostgresSession implements ServerSession {
 
   @Override
   public List<Long> readDefinitionHashes(List<TableVersion> tables) {
+    loginVerifier.throwIfUnverified(workers::requestLogin);
     return controlReader.readDefinitionHashes(tables);
   }
 
@@ -350,7 +354,8 @@ final class PostgresSession implements ServerSession {
 
   @Override
   public void startWatchdog(String successorRole) {
-    List<Command> commands = fence.createWatchdogCommands(monitorProcessId, successorRole);
+    List<Command> commands =
+        fence.createWatchdogCommands(monitorControl.getProcessId(), successorRole);
     Thread.startVirtualThread(() -> {
       while (!sessionToken.isCancelled()) {
         executeWatchdog(commands);
@@ -363,8 +368,10 @@ final class PostgresSession implements ServerSession {
     try {
       Worker worker = workers.acquireWorker(false, sessionToken);
       try {
-        // The watchdog ends only the sessions that exist when it finds the successor.
-        while (workers.hasLoginInFlight() && !sessionToken.isCancelled()) {
+        // The watchdog ends only the sessions that exist when it finds the successor. A later one
+        // ends with its idle timeout.
+        long endNanos = System.nanoTime() + MAX_WATCHDOG_DELAY.toNanos();
+        while (workers.hasLoginInFlight() && System.nanoTime() - endNanos < 0) {
           Uninterruptibles.sleepUninterruptibly(LOGIN_POLL_INTERVAL);
         }
         worker.connection.executePipeline(commands);
@@ -488,8 +495,8 @@ final class PostgresSession implements ServerSession {
     workers.releaseWorker(worker);
   }
 
-  TableCheck createTableCheck(List<TableVersion> tables, boolean isResultSmall) {
-    return new TableCheck(tables, accessByTable, isResultSmall);
+  TableCheck createTableCheck(SourceStatement statement, boolean isResultSmall) {
+    return new TableCheck(statement.tables(), statement.partitions(), accessByTable, isResultSmall);
   }
 
   void recordOverflow(SourceStatement statement) {
@@ -544,12 +551,15 @@ final class PostgresSession implements ServerSession {
           Stream.concat(exporters.findSecondControl().stream(), Stream.of(monitorControl)).toList();
       if (System.nanoTime() - loginCheckNanos > LOGIN_STATE_INTERVAL_NANOS) {
         loginCheckNanos = System.nanoTime();
-        var _ = controls.getFirst().submitCommand(loginVerifier.createCheckCommand());
+        var _ = controls.getFirst().submitCommands(loginVerifier.createCheckCommands());
       }
       if (Math.min(loginVerifier.getLoginAgeNanos(), System.nanoTime() - loginRequestNanos)
           > loginIntervalNanos) {
         loginRequestNanos = System.nanoTime();
         workers.requestLogin();
+      }
+      if (isPooled()) {
+        pauseDetector.releaseBackends(workers);
       }
       heldTransactions.updateLimits(workers.getAvailableSize());
       heldTransactions.sendKeepalives();

@@ -112,7 +112,7 @@ final class StatementPipeline implements AutoCloseable {
     this.session = session;
     tableCheck =
         session.createTableCheck(
-            statement.tables(),
+            statement,
             !statement.isChunk() && statement.expectedByteCount() <= MAX_SMALL_RESULT_BYTE_COUNT);
     this.statement = statement;
     this.arguments = arguments;
@@ -131,6 +131,7 @@ final class StatementPipeline implements AutoCloseable {
     return List.of(
         Command.of(BEGIN_SQL).withCaching(),
         TableState.createCommand(new TableName("pg_catalog", "pg_am"), TableTraits.STORED),
+        new TransientConstraintCheck().createTablesCommand(List.of()),
         Command.of(REPORT_SQL).withCaching(),
         Command.of(DURATION_SQL).withCaching(),
         Command.of(SETTINGS_SQL, "{}", "{}").withCaching(),
@@ -144,6 +145,11 @@ final class StatementPipeline implements AutoCloseable {
     commands.add(Command.of("COMMIT"));
     commands.addAll(tableCheck.createFinalCommands());
     executeCommands(worker, commands);
+    List<Command> recheckCommands = tableCheck.createRecheckCommands();
+    if (!recheckCommands.isEmpty()) {
+      session.executeOnControl(recheckCommands, cancellation);
+      tableCheck.throwIfFailed();
+    }
   }
 
   /**
@@ -303,6 +309,10 @@ final class StatementPipeline implements AutoCloseable {
     if (statement.tables().stream().anyMatch(table -> table.traits().isView())) {
       // A function could catch the error of lock_timeout, so the StatementMonitor ends the wait.
       settings.put("lock_timeout", "0");
+    }
+    if (!statement.partitions().isEmpty()) {
+      // With "on", the plan would rely on a partition's latest bounds, which the check ignores.
+      settings.put("constraint_exclusion", "partition");
     }
     settings.putAll(PlanHints.chooseSettings(statement));
     settings.put("statement_timeout", formatTimeout());

@@ -9,13 +9,16 @@ import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.CommandResult;
 import io.crosswind.server.source.PartitionProof;
+import io.crosswind.server.source.ScannedPartition;
 import io.crosswind.server.source.SourceErrors;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,14 +31,10 @@ import org.jspecify.annotations.Nullable;
  * tables a function reads, or which partitions a statement prunes, but the transaction's locks do.
  */
 final class TableCheck {
-  /**
-   * The hash of the names, files, children and definitions of the relations {@code ids}. It has the
-   * address of each one's latest catalog row, whatever the snapshot, because a CHECK that was added
-   * after the snapshot can be dropped as soon as the statement's locks are released.
-   */
+  /** The hash of the names, files, children and definitions of the relations {@code ids}. */
   private static final String RELATIONS_HASH_SQL =
       """
-      (SELECT hashtextextended(concat(string_agg(concat(%s, currtid2('pg_catalog.pg_class', c.ctid),
+      (SELECT hashtextextended(concat(string_agg(concat(%s,
         (SELECT sum(hashtextextended(xmin::text, inhrelid::bigint)) FROM pg_inherits
           WHERE inhparent = c.oid)),
         ',' ORDER BY c.oid)), 0)
@@ -48,20 +47,21 @@ final class TableCheck {
       """
       SELECT %s, set_config('crosswind.relations', ids::text, false),
              EXISTS (SELECT FROM pg_foreign_table WHERE ftrelid = ANY (ids))
-      FROM (SELECT coalesce(array_agg(relation), '{}') AS ids FROM pg_locks
-            WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384) AS locked\
+      FROM (SELECT %s AS ids OFFSET 0) AS locked\
       """
-          .formatted(RELATIONS_HASH_SQL);
+          .formatted(RELATIONS_HASH_SQL, TransientConstraintCheck.LOCKED_IDS_SQL);
 
   private static final String CURRENT_RELATIONS_SQL =
       "SELECT %s FROM (SELECT coalesce($1, current_setting('crosswind.relations', true))::oid[] AS ids) AS locked"
           .formatted(RELATIONS_HASH_SQL);
 
   private final List<TableVersion> tables;
+  private final Set<TableVersion> onlyTables;
   private final Map<TableName, TableAccess> accessByTable;
   private final boolean omitsPartitions;
   private final boolean checksLocks;
-  private final Map<TableName, TableState> statesInSnapshot = new HashMap<>();
+  private final Map<TableVersion, TableState> statesInSnapshot = new HashMap<>();
+  private final TransientConstraintCheck constraintCheck = new TransientConstraintCheck();
   private long relationsHash;
   private @Nullable String relationIds;
   private boolean hasReadForeignTable;
@@ -69,13 +69,22 @@ final class TableCheck {
   private @Nullable QueryError error;
 
   /**
+   * @param partitions those of {@code tables} that are among these are read with {@code ONLY}
    * @param accessByTable the session's knowledge, which the check updates
    * @param isResultSmall whether the rows may wait for the end of the statement, when its locks
    *     tell which partitions to check
    */
   TableCheck(
-      List<TableVersion> tables, Map<TableName, TableAccess> accessByTable, boolean isResultSmall) {
+      List<TableVersion> tables,
+      List<ScannedPartition> partitions,
+      Map<TableName, TableAccess> accessByTable,
+      boolean isResultSmall) {
     this.tables = tables;
+    onlyTables =
+        partitions.stream()
+            .map(ScannedPartition::table)
+            .filter(tables::contains)
+            .collect(Collectors.toSet());
     this.accessByTable = accessByTable;
     omitsPartitions = isResultSmall && tables.stream().anyMatch(TableState::isPlainParent);
     checksLocks =
@@ -83,14 +92,22 @@ final class TableCheck {
                 .anyMatch(
                     table -> table.traits().isPartitioned() || table.traits().isInheritanceParent())
             || tables.stream()
-                .anyMatch(table -> accessByTable.get(table.name()) != TableAccess.DIRECT);
+                .anyMatch(table ->
+                    !onlyTables.contains(table)
+                        && accessByTable.get(table.name()) != TableAccess.DIRECT);
+  }
+
+  private Command createStateCommand(TableVersion table) {
+    return onlyTables.contains(table)
+        ? TableState.createOnlyTableCommand(table.name())
+        : TableState.createCommand(table, omitsPartitions);
   }
 
   /** Returns the commands to run in the snapshot, before the statement. */
   List<Command> createCommandsBefore() {
     return tables.stream()
         .map(table ->
-            TableState.createCommand(table, omitsPartitions)
+            createStateCommand(table)
                 .withResultListener(
                     result -> checkDefinition(table, TableState.parseResult(result))))
         .toList();
@@ -125,8 +142,9 @@ final class TableCheck {
         ? List.of(
             Command.of(LOCKED_RELATIONS_SQL)
                 .withCaching()
-                .withResultListener(result -> recordLockedRelations(result.getFirstRow())))
-        : List.of();
+                .withResultListener(result -> recordLockedRelations(result.getFirstRow())),
+            constraintCheck.createLocksCommand())
+        : tables.isEmpty() ? List.of() : List.of(constraintCheck.createTablesCommand(tables));
   }
 
   /**
@@ -147,7 +165,20 @@ final class TableCheck {
                 }
               }));
     }
+    commands.addAll(createRecheckCommands());
     return commands;
+  }
+
+  /**
+   * Returns the last of the {@link #createFinalCommands}, which are known only once the {@link
+   * #createCommandsAfter} have been answered. Normally there are none.
+   */
+  List<Command> createRecheckCommands() {
+    return constraintCheck.createRecheckCommands(() -> {
+      if (error == null) {
+        error = createChangeError("a table that the statement reads");
+      }
+    });
   }
 
   /**
@@ -167,7 +198,7 @@ final class TableCheck {
   List<Command> createComparisonCommands(Executor executor) {
     return tables.stream()
         .map(table ->
-            TableState.createCommand(table, omitsPartitions)
+            createStateCommand(table)
                 .withResultListener(result ->
                     executor.execute(() -> checkUnchanged(table, TableState.parseResult(result)))))
         .toList();
@@ -211,7 +242,10 @@ final class TableCheck {
               : createDefinitionError(table.name());
       return;
     }
-    statesInSnapshot.put(table.name(), state);
+    statesInSnapshot.put(table, state);
+    if (onlyTables.contains(table)) {
+      return;
+    }
     accessByTable.merge(
         table.name(),
         state.isDirect() ? TableAccess.DIRECT : TableAccess.INDIRECT,
@@ -227,7 +261,7 @@ final class TableCheck {
   private void checkUnchanged(TableVersion table, @Nullable TableState state) {
     if (hasLockedInputs) {
       checkDefinition(table, state);
-    } else if (error == null && !Objects.equals(state, statesInSnapshot.get(table.name()))) {
+    } else if (error == null && !Objects.equals(state, statesInSnapshot.get(table))) {
       error = createChangeError("table " + SqlText.quoteTableName(table.name()));
       checkDefinition(table, state);
     }

@@ -132,14 +132,24 @@ record TableState(long definitionHash, long storageHash, boolean isDirect, boole
               FROM_SQL);
 
   /** If the table is no longer a stored one, its definition hash differs. */
-  private static final String STORED_TABLE_SQL =
-      "SELECT %s AS d, %s AS s, true AS i, true AS k %s"
-          .formatted(DefinitionHash.STORED_TABLE_SQL, FILE_HASH_SQL, FROM_SQL);
+  private static final String STORED_TABLE_SQL = formatHeapSql(DefinitionHash.STORED_TABLE_SQL);
+
+  private static final String ONLY_TABLE_SQL = formatHeapSql(DefinitionHash.ONLY_TABLE_SQL);
 
   /** Like {@link #SQL}, but its storage hash omits the partitions. */
   private static final String PARENT_SQL =
       "SELECT %s AS d, %s AS s, NOT EXISTS (SELECT FROM pg_foreign_table) AS i, false AS k %s"
           .formatted(DefinitionHash.formatCheck("$3::bigint"), FILE_HASH_SQL, FROM_SQL);
+
+  private static String formatHeapSql(String definitionHashSql) {
+    return "SELECT %s AS d, %s AS s, true AS i, true AS k %s"
+        .formatted(definitionHashSql, FILE_HASH_SQL, FROM_SQL);
+  }
+
+  /** See {@link DefinitionHash#ONLY_TABLE_SQL}. */
+  static Command createOnlyTableCommand(TableName table) {
+    return Command.of(ONLY_TABLE_SQL, table.schema(), table.name()).withCaching();
+  }
 
   /** {@code traits} are those that the table is expected to have. */
   static Command createCommand(TableName table, TableTraits traits) {

@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ final class WorkerPool {
   private final Supplier<PostgresConnection> connector;
   private final Supplier<PostgresConnection> loginChecker;
   private final IntConsumer backendExitWaiter;
+  private final BooleanSupplier isDraining;
   private volatile Sizes sizes = new Sizes(0, 0, 0);
   private final CancellationToken sessionToken;
   private final Set<Worker> workers = new HashSet<>();
@@ -67,13 +69,16 @@ final class WorkerPool {
 
   /**
    * {@code backendExitWaiter} returns once the backend with the given process ID has exited. Until
-   * then, its closed connection counts toward {@code maxSize}.
+   * then, its closed connection counts toward {@code maxSize}. While {@code isDraining} is true, a
+   * released worker is closed.
    */
   WorkerPool(
       Supplier<PostgresConnection> connector,
       Supplier<PostgresConnection> loginChecker,
       IntConsumer backendExitWaiter,
+      BooleanSupplier isDraining,
       CancellationToken sessionToken) {
+    this.isDraining = isDraining;
     this.backendExitWaiter = backendExitWaiter;
     this.connector = connector;
     this.loginChecker = loginChecker;
@@ -96,7 +101,7 @@ final class WorkerPool {
    */
   synchronized void shrinkMaxSize() {
     int leasedCount = workers.size() - idleWorkers.size();
-    int maxSize = Math.min(getMaxSize(), leasedCount + Math.max(SPARE_COUNT + 1, openingCount));
+    int maxSize = Math.min(getMaxSize(), leasedCount + Math.max(SPARE_COUNT, openingCount) + 1);
     resizePool(new Sizes(maxSize, 0, 0));
   }
 
@@ -122,6 +127,10 @@ final class WorkerPool {
 
   synchronized void discardIdleWorkers() {
     List.copyOf(idleWorkers).forEach(this::discardIdleWorker);
+  }
+
+  synchronized boolean isEmpty() {
+    return workers.isEmpty();
   }
 
   int getMaxSize() {
@@ -168,7 +177,8 @@ final class WorkerPool {
           || worker.isAbandoned()
           || sessionToken.isCancelled()
           || workers.size() > getMaxSize()
-          || needsRoomForLogin()) {
+          || needsRoomForLogin()
+          || isDraining.getAsBoolean()) {
         discardWorker(worker);
       } else if (worker.connection.isInTransaction()) {
         worker.leaseCount++;

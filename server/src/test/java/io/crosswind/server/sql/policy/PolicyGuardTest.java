@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -345,6 +346,41 @@ class PolicyGuardTest {
       cluster.getSource().executeScript("sales", "ALTER TABLE old_visits RENAME TO first_visits");
       waitUntil(() -> runQuery("root", "TABLE first_visits").equals("us"));
       assertThat(runQuery("ana", "TABLE first_visits")).startsWith("error 42501");
+    } finally {
+      updateConfig(text -> text);
+    }
+  }
+
+  /** {@code %s} stands for {@code name}. The query follows the migration before any poll. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          swapped   | ''                            | ALTER TABLE %1$s RENAME TO swap; ALTER TABLE open_%1$s RENAME TO %1$s; ALTER TABLE swap RENAME TO open_%1$s
+          attached  | PARTITION BY LIST (branch); CREATE TABLE child_%1$s PARTITION OF open_%1$s DEFAULT | ALTER TABLE open_%1$s ATTACH PARTITION %1$s FOR VALUES IN ('secret')
+          inherited | ; CREATE TABLE child_%1$s () INHERITS (open_%1$s) | ALTER TABLE %1$s INHERIT open_%1$s
+          """)
+  void existingNameNeverShowsRestrictedRows(String name, String definitionSql, String migrationSql)
+      throws IOException {
+    cluster
+        .getSource()
+        .executeScript(
+            "sales",
+            ("CREATE TABLE %1$s AS SELECT 'secret' AS branch; CREATE TABLE open_%1$s (LIKE %1$s) "
+                    + definitionSql)
+                .formatted(name));
+    try {
+      updateConfig(text ->
+          text.replace(
+              CLAIMS_POLICY,
+              CLAIMS_POLICY + "  - {table: %s, group: eu, row_filter: 'false'}\n".formatted(name)));
+      waitUntil(() -> runQuery("ana", "TABLE " + name).isEmpty());
+      assertThat(runQuery("ana", "TABLE sales.open_" + name)).isEmpty();
+
+      cluster.getSource().executeScript("sales", migrationSql.formatted(name));
+
+      assertThat(runQuery("ana", "TABLE sales.open_" + name)).startsWith("error 42501");
     } finally {
       updateConfig(text -> text);
     }
