@@ -184,6 +184,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The simulated WAN](testbed-wan.md)
 - [The main job on a contended host](benchmark-contended-host.md)
 - [Measuring 0.4.0 for its release](benchmark-release-0.4.md)
+- [Figures of 0.4.0](benchmark-figures-of-0.4.0.md)
 - [What the first fixes of 0.5.0 cost](benchmark-fixes-0.5.md)
 
 ## Code structure
