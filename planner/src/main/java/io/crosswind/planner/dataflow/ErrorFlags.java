@@ -87,17 +87,18 @@ public final class ErrorFlags {
   }
 
   /**
-   * The barrier keeps {@code checks} above the conditions of {@code input}. IS NOT NULL leaves the
-   * estimated row count unchanged.
+   * The barriers keep {@code checks} after the conditions of {@code input}, and before those of its
+   * consumers. IS NOT NULL leaves the estimated row count unchanged.
    */
   public static Relation applyChecks(Relation input, List<Scalar> checks) {
     return checks.isEmpty()
         ? input
-        : Relations.filter(
-            input instanceof Scan || Relations.isBarrier(input)
-                ? input
-                : Limit.createBarrier(input),
-            checks.stream().map(check -> new Scalar.NullTest(check, false)).toList());
+        : Limit.createBarrier(
+            Relations.filter(
+                input instanceof Scan || Relations.isBarrier(input)
+                    ? input
+                    : Limit.createBarrier(input),
+                checks.stream().map(check -> new Scalar.NullTest(check, false)).toList()));
   }
 
   /** Returns a flag that only a node can evaluate. The caller adds it to a projection. */

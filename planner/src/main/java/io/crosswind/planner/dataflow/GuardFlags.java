@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import io.crosswind.planner.algebra.Relation;
-import io.crosswind.planner.algebra.Relation.Filter;
 import io.crosswind.planner.algebra.Relation.Limit;
-import io.crosswind.planner.algebra.Relation.Project;
 import io.crosswind.planner.algebra.Relation.Scan;
 import io.crosswind.planner.algebra.Relations;
 import io.crosswind.planner.algebra.Scalar.Variable;
@@ -21,7 +19,6 @@ import io.crosswind.planner.schema.TableName;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -81,7 +78,6 @@ public final class GuardFlags {
               && with.definition() instanceof Limit barrier
               && barrier.isBarrier()) {
             withBarriers.add(barrier);
-            findFilteredTable(barrier.input()).ifPresent(tables::add);
           } else if (operator instanceof Limit limit
               && limit.count().equals(Limit.NO_COUNT)
               && !withBarriers.contains(limit)) {
@@ -89,15 +85,6 @@ public final class GuardFlags {
           }
         });
     return tables;
-  }
-
-  /** A WITH query that is not materialized can consist of a policy's barrier over one table. */
-  private static Optional<TableName> findFilteredTable(Relation relation) {
-    return switch (relation) {
-      case Scan scan -> Optional.of(scan.table());
-      case Project _, Filter _ -> findFilteredTable(Relations.listInputs(relation).getFirst());
-      default -> Optional.empty();
-    };
   }
 
   /** Returns the catalog in which those tables have {@link TableMapping#GUARD_FLAG}. */

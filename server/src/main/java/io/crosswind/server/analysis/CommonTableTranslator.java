@@ -2,6 +2,7 @@ package io.crosswind.server.analysis;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosswind.planner.algebra.Assignment;
 import io.crosswind.planner.algebra.Relation;
 import io.crosswind.planner.algebra.Relation.Limit;
 import io.crosswind.planner.algebra.Relation.Recursion;
@@ -33,6 +34,11 @@ record CommonTableTranslator(TreeTranslator translator, Scope scope) {
         if (materialization == MATERIALIZED
             || (materialization == DEFAULT_MATERIALIZATION && node.getInt("cterefcount") > 1)) {
           definition = Limit.createBarrier(definition);
+        } else if (definition instanceof Relation.Scan scan) {
+          // A policy replaces the scan by a barrier, which must not be taken for this table's own.
+          definition =
+              new Relation.Project(
+                  scan, scan.columns().stream().map(Assignment::ofIdentity).toList(), false);
         }
       }
       definitions.put(defineTable(node, definition.columns()), definition);

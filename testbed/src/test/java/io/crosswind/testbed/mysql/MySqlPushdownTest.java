@@ -386,6 +386,18 @@ class MySqlPushdownTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM (SELECT * FROM my.impossible WHERE id < 3 OFFSET 0) v WHERE extract(year FROM day) = 2024",
+        "SELECT id FROM (SELECT * FROM my.impossible WHERE id # 0 < 3 OFFSET 0) v WHERE extract(year FROM day) = 2024",
+        "SELECT id FROM (SELECT * FROM my.impossible WHERE id # 0 < 3 OFFSET 0) v WHERE day::text LIKE '2024%'",
+        "WITH w AS (SELECT id FROM my.impossible WHERE extract(day FROM day) = 30) TABLE w UNION TABLE w"
+      })
+  void failsIfAConditionComputesWithAVisibleImpossibleDate(String sql) {
+    assertThat(fixture.executeQuery(sql)).startsWith("22008");
+  }
+
   @Test
   void checksValuesAboveAGroupingOrLimit() {
     String rows =

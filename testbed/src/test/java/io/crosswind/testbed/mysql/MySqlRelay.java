@@ -17,6 +17,7 @@ final class MySqlRelay implements AutoCloseable {
   private final Consumer<String> requestListener;
   private final AtomicInteger connectionCount = new AtomicInteger();
   private volatile URI target;
+  private volatile Consumer<String> responseListener = _ -> {};
 
   /** {@code requestListener} gets a client's bytes before the server does. */
   MySqlRelay(String targetUrl, Consumer<String> requestListener) throws IOException {
@@ -29,6 +30,11 @@ final class MySqlRelay implements AutoCloseable {
     return target
         .toString()
         .replace(target.getHost() + ":" + target.getPort(), "127.0.0.1:" + listener.getLocalPort());
+  }
+
+  /** {@code listener} gets the server's bytes before a client does. */
+  void setResponseListener(Consumer<String> listener) {
+    responseListener = listener;
   }
 
   int getConnectionCount() {
@@ -47,7 +53,8 @@ final class MySqlRelay implements AutoCloseable {
         connectionCount.incrementAndGet();
         var server = new Socket(target.getHost(), target.getPort());
         Thread.startVirtualThread(() -> copyBytes(client, server, requestListener));
-        Thread.startVirtualThread(() -> copyBytes(server, client, _ -> {}));
+        Thread.startVirtualThread(
+            () -> copyBytes(server, client, bytes -> responseListener.accept(bytes)));
       } catch (IOException _) {
         // The listener or the server has closed.
       }

@@ -45,6 +45,9 @@ final class MySqlConnection implements AutoCloseable {
   private final Connection connection;
   private final RowLimitSocket socket;
 
+  /** Whether the driver is reading a script's results, and so writes nothing. */
+  private boolean isReading;
+
   MySqlConnection(Connection connection, RowLimitSocket socket) {
     this.connection = connection;
     this.socket = socket;
@@ -113,6 +116,7 @@ final class MySqlConnection implements AutoCloseable {
       // With more, the driver would wait for the next result before it returns a short one.
       statement.setFetchSize(1);
       boolean hasRows = statement.execute(script);
+      setReading(true);
       for (; hasRows || statement.getUpdateCount() != -1; hasRows = statement.getMoreResults()) {
         if (hasRows) {
           readResult(statement, reader, interrupter);
@@ -125,7 +129,26 @@ final class MySqlConnection implements AutoCloseable {
       clearPendingResults();
       throw MySqlErrors.translateFailure(failure);
     } finally {
+      setReading(false);
       socket.finishRow();
+    }
+  }
+
+  private synchronized void setReading(boolean isNowReading) {
+    isReading = isNowReading;
+  }
+
+  /**
+   * Restarts the server's idle timer while another thread is reading a result. The server does not
+   * answer a request to close a prepared statement.
+   */
+  synchronized void sendKeepalive() {
+    try {
+      if (isReading) {
+        connection.getClient().closePrepare(new UnknownPrepare());
+      }
+    } catch (SQLException _) {
+      close();
     }
   }
 

@@ -493,7 +493,7 @@ final class MySqlSession implements ServerSession {
 
   /**
    * Once the server has sent a whole result, it times the idle transaction, so the gateway must
-   * read on.
+   * read on. On a slow link, that can take longer than the timeout.
    */
   private void endPausesOfSentResults() {
     List<Transaction.RunningStatement> statements =
@@ -508,8 +508,11 @@ final class MySqlSession implements ServerSession {
               .map(row -> row.getLong(0))
               .toList();
       statements.stream()
-          .filter(statement -> idleIds.contains(statement.connectionId()))
-          .forEach(statement -> statement.listener().endPauses());
+          .filter(statement -> idleIds.contains(statement.connection().getId()))
+          .forEach(statement -> {
+            statement.listener().endPauses();
+            statement.connection().sendKeepalive();
+          });
     } catch (QueryException _) {
       // The loss of the connection has closed the session.
     }

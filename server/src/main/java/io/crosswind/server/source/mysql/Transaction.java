@@ -57,7 +57,7 @@ final class Transaction {
   private static final Set<Long> HARMLESS_WARNINGS = Set.of(1977L, 1739L, 3170L);
 
   /** A statement that the server has started, and whose rows the gateway is still reading. */
-  record RunningStatement(long connectionId, StatementListener listener) {}
+  record RunningStatement(MySqlConnection connection, StatementListener listener) {}
 
   final long creationNanos = System.nanoTime();
   private final MySqlSession session;
@@ -405,7 +405,7 @@ final class Transaction {
 
     private void awaitStatement() {
       isStatementRunning = true;
-      runningStatement = new RunningStatement(worker.getId(), listener);
+      runningStatement = new RunningStatement(worker, listener);
       worker.setReadTimeout(Duration.ZERO);
     }
 
