@@ -9,7 +9,6 @@ import io.crosswind.planner.cost.StatementParts;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultSamplerTest {
   private static final double ROUND_TRIP_SECONDS = 0.1;

@@ -17,6 +17,7 @@ import io.crosswind.server.source.SourceSchema.PossibleColumnRename;
 import io.crosswind.server.source.SourceSchema.PossibleTableRename;
 import io.crosswind.server.source.SourceSchema.TableOid;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -179,9 +180,21 @@ final class PossibleRenames {
     }
     Set<Long> oids = listOids(imported);
     absentTables.removeIf(absent -> oids.contains(absent.id().oid()));
-    return List.copyOf(
-        absentTables.subList(
-            Math.max(0, absentTables.size() - MAX_ABSENT_TABLE_COUNT), absentTables.size()));
+    // During a restore every table is absent, and those with renames must not be evicted.
+    int excessCount = absentTables.size() - MAX_ABSENT_TABLE_COUNT;
+    if (excessCount > 0) {
+      Set<AbsentTable> evicted = Sets.newIdentityHashSet();
+      absentTables.stream()
+          .sorted(Comparator.comparing(absent -> hasRenames(absent.id())))
+          .limit(excessCount)
+          .forEach(evicted::add);
+      absentTables.removeIf(evicted::contains);
+    }
+    return List.copyOf(absentTables);
+  }
+
+  private static boolean hasRenames(TableOid id) {
+    return !id.formerNames().isEmpty() || !id.columnRenames().isEmpty();
   }
 
   private List<Column> findPreviousColumns(TableName name) {

@@ -26,7 +26,8 @@ import java.util.stream.Stream;
 final class RenameHistory {
   private RenameHistory() {}
 
-  static SourceSchema recordRenames(SourceSchema previous, SourceSchema imported) {
+  static SourceSchema recordRenames(SourceSchema recorded, SourceSchema imported) {
+    SourceSchema previous = OidTranslator.translateOids(recorded, imported);
     Map<TableName, SourceTable> tables = Maps.uniqueIndex(imported.tables(), SourceTable::name);
     var finder = new PossibleRenames(previous, imported);
     List<TableOid> ids = new ArrayList<>();
@@ -84,7 +85,6 @@ final class RenameHistory {
                   && listColumnNames(namesake, previousTables).equals(columnNames)) {
                 boolean mayBeRenamed =
                     previousId != null
-                        && !previous.nameHistory().isOfOtherServer(imported.nameHistory())
                         && listColumnNames(previousId, previousTables).equals(columnNames);
                 return mergeRenames(
                     id, mayBeRenamed ? List.of(namesake, previousId) : List.of(namesake));

@@ -81,6 +81,18 @@ public record SourceSchema(
           name, oid, originOids, columnNumbers, names, renames, lastColumnNumber, formerColumns);
     }
 
+    public TableOid withOid(long newOid) {
+      return new TableOid(
+          name,
+          newOid,
+          originOids,
+          columnNumbers,
+          formerNames,
+          columnRenames,
+          lastColumnNumber,
+          formerColumns);
+    }
+
     public TableOid withFormerColumns(List<FormerColumn> columns) {
       return new TableOid(
           name,
@@ -124,6 +136,10 @@ public record SourceSchema(
         List<PossibleTableRename> tableRenames,
         List<PossibleColumnRename> columnRenames) {
       this(absentTables, tableRenames, columnRenames, "");
+    }
+
+    public NameHistory withAbsentTables(List<AbsentTable> tables) {
+      return new NameHistory(tables, tableRenames, columnRenames, systemId);
     }
 
     public NameHistory withSystemId(String newSystemId) {

@@ -10,12 +10,14 @@ import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.ValueType;
 import io.crosswind.server.source.SourceSchema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RenameHistoryTest {
   private static final TableName ORDERS = new TableName("public", "orders");
@@ -46,6 +48,65 @@ class RenameHistoryTest {
 
     assertThat(recorded.tableOids().getLast().formerNames()).containsExactly(ORDERS);
     assertThat(RenameHistory.recordRenames(recorded, swapped)).isEqualTo(recorded);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void historyFollowsTheNamesThroughARestoreToAnotherServer(boolean isEmptyDatabaseImported) {
+    var renamed = createId(OTHER, 2, 1, 2).withRenames(List.of(ORDERS), List.of());
+    SourceSchema recorded =
+        setSystemId(createSchema(List.of(createId(ORDERS, 1, 1, 2), renamed), "email"), "1");
+    SourceSchema restored =
+        setSystemId(
+            createSchema(List.of(createId(ORDERS, 2, 1, 2), createId(OTHER, 1, 1, 2)), "email"),
+            "2");
+    if (isEmptyDatabaseImported) {
+      recorded =
+          RenameHistory.recordRenames(
+              recorded, restored.withTables(List.of()).withTableOids(List.of()));
+    }
+
+    assertThat(RenameHistory.recordRenames(recorded, restored).tableOids())
+        .extracting(SourceSchema.TableOid::formerNames)
+        .containsExactly(List.of(), List.of(ORDERS));
+  }
+
+  @Test
+  void renameDuringAnUpgradeThatKeepsTheOidsIsRecorded() {
+    SourceSchema previous =
+        createSchema(List.of(createId(ORDERS, 1, 1, 2)), "email")
+            .withTables(List.of(createTable(ORDERS, "email")));
+    SourceSchema upgraded =
+        createSchema(List.of(createId(ORDERS, 2, 1, 2), createId(OTHER, 1, 1, 2)), "email");
+
+    assertThat(
+            RenameHistory.recordRenames(setSystemId(previous, "1"), setSystemId(upgraded, "2"))
+                .tableOids())
+        .extracting(SourceSchema.TableOid::formerNames)
+        .containsExactly(List.of(), List.of(ORDERS));
+  }
+
+  @Test
+  void historySurvivesTheAbsenceOfOverAThousandTables() {
+    List<SourceSchema.TableOid> ids =
+        new ArrayList<>(List.of(createId(OTHER, 1, 1, 2).withRenames(List.of(ORDERS), List.of())));
+    for (int oid = 2; oid < 1_100; oid++) {
+      ids.add(createId(new TableName("public", "table" + oid), oid, 1, 2));
+    }
+    List<SourceTable> tables = ids.stream().map(id -> createTable(id.name(), "email")).toList();
+    SourceSchema empty = createSchema(List.of(), "email").withTables(List.of());
+
+    SourceSchema recorded =
+        RenameHistory.recordRenames(empty.withTables(tables).withTableOids(ids), empty);
+
+    assertThat(recorded.nameHistory().absentTables())
+        .hasSize(1_000)
+        .extracting(SourceSchema.AbsentTable::id)
+        .contains(ids.getFirst());
+  }
+
+  private static SourceSchema setSystemId(SourceSchema schema, String systemId) {
+    return schema.withHistory(schema.tableOids(), schema.nameHistory().withSystemId(systemId));
   }
 
   @Test

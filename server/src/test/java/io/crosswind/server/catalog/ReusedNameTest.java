@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A name that a saved view reads passes to another table or column of the source. */
 class ReusedNameTest {
@@ -69,6 +70,19 @@ class ReusedNameTest {
     assertThat(node.query("TABLE kept")).isEqualTo("100");
     migrateSource("DROP TABLE kept; CREATE TABLE kept AS SELECT 101 AS amount, 119 AS gross");
     assertThat(node.query("TABLE kept")).isEqualTo("101");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a table that is created anew inherits the former names of its namesake",
+      withExceptions = AssertionError.class)
+  void viewSurvivesACopyUnderTheNameOfADroppedRenamedTable() throws SQLException {
+    migrateSource("CREATE TABLE copied AS SELECT 100 AS amount");
+    migrateSource("ALTER TABLE copied RENAME TO backup; CREATE TABLE copied AS TABLE backup");
+    migrateSource("DROP TABLE backup");
+    saveView("copied");
+    migrateSource("CREATE TABLE backup AS TABLE copied");
+    assertThat(node.query("TABLE copied")).isEqualTo("100");
   }
 
   private static void createTableAndView(String table) throws SQLException {

@@ -120,6 +120,15 @@ final class LogDirectory {
     return inspectedLog;
   }
 
+  /** Returns whether a crash has left a received snapshot without the voters that follow it. */
+  boolean hasInterruptedCopy() throws IOException {
+    return isIncomplete
+        && Files.notExists(groupDirectory.resolve("current", "raft-meta.conf"))
+        && Files.exists(groupDirectory.resolve("sm"))
+        && MoreFiles.listFiles(groupDirectory.resolve("sm")).stream()
+            .anyMatch(file -> file.getFileName().toString().startsWith("snapshot."));
+  }
+
   /** Must be called before Ratis changes the files. */
   synchronized void discardInspection() {
     inspectedLog = null;

@@ -160,6 +160,10 @@ public final class RaftVoter {
    * {@link ElectionPolicy#canLeadAlone} refuses the stored log.
    */
   public synchronized void start(List<String> foundingVoters, int voterIndex) throws IOException {
+    if (directory.hasInterruptedCopy()) {
+      // As a damaged log, it would block the election that its repair needs.
+      var _ = moveStorageAside();
+    }
     boolean hasStorage = hasStorage();
     if (!hasStorage) {
       directory.deleteUnformattedStorage();

@@ -300,6 +300,28 @@ class VoterChangeTest extends LogRecoveryFixture {
             () -> await().atMost(Duration.ofSeconds(8)).until(cluster.getLog("n3")::hasQuorum));
   }
 
+  @Test
+  void formsAQuorumAfterANewVoterCrashedWithOnlyASnapshot() throws IOException {
+    startThreeOfFiveVoters();
+    stopNodes(VOTERS);
+    Path log = Files.createDirectories(directory.resolve("n3")).resolve("query-log");
+    replaceDirectory(directory.resolve("n0", "query-log"), log);
+    for (Path file : listFiles("n3", "log_.*|raft-meta.conf")) {
+      Files.delete(file);
+    }
+    Files.createFile(log.resolve("incomplete"));
+    assertThat(listFiles("n3", "snapshot.*")).isNotEmpty();
+    Path file = directory.resolve("crosswind.yaml");
+    ClusterConfig config =
+        ConfigLoader.loadConfig(
+            Files.writeString(file, Files.readString(file).replaceAll("(n[02].*)true", "$1false")));
+    cluster.updateConfig(ClusterTest.selectNodes(config, config.nodes().subList(0, 4)));
+
+    startNodes("n0", "n1", "n2", "n3");
+
+    assertSaved("first", "n1", "n3");
+  }
+
   private void waitForVoterCount(String node, int voterCount) {
     waitUntil(() ->
         getMembership(node).findStatus(node).orElseThrow().role().activeVoters().size()
