@@ -21,6 +21,11 @@ public record QueryError(
     @Nullable Cause cause,
     @Nullable String source) {
 
+  /** A message may quote a whole value, and reports and retries copy it many times. */
+  public static final int MAX_TEXT_LENGTH = 64 << 10;
+
+  private static final String ELLIPSIS = "...";
+
   /** The errors that their SQLSTATE does not identify. */
   public enum Cause {
     /** The client cancelled the query or disconnected. A timeout has the same SQLSTATE. */
@@ -55,6 +60,10 @@ public record QueryError(
     SCHEMA_CHANGED
   }
 
+  public QueryError {
+    message = truncateText(message, MAX_TEXT_LENGTH);
+  }
+
   public QueryError(
       String sqlState,
       String message,
@@ -64,6 +73,15 @@ public record QueryError(
       long retryAfterMillis,
       Kind kind) {
     this(sqlState, message, detail, hint, position, retryAfterMillis, kind, null, null);
+  }
+
+  /** Never splits a surrogate pair, which would not survive encoding. */
+  public static String truncateText(String text, int maxLength) {
+    if (text.length() <= maxLength) {
+      return text;
+    }
+    int end = maxLength - ELLIPSIS.length();
+    return text.substring(0, Character.isLowSurrogate(text.charAt(end)) ? end - 1 : end) + ELLIPSIS;
   }
 
   public static QueryError ofCancellation(String message) {

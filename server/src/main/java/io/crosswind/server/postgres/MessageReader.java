@@ -16,6 +16,7 @@ import java.util.Map;
 /** Reads backend messages one at a time and decodes their fields from its buffer. */
 final class MessageReader {
   private static final int HEADER_BYTE_COUNT = 5;
+  private static final int MAX_ERROR_FIELD_BYTE_COUNT = 4 * QueryError.MAX_TEXT_LENGTH;
   private static final int IDLE_CAPACITY = 8 * 1024;
   private static final int STREAMING_CAPACITY = 128 * 1024;
   private static final int MAX_ROW_BYTE_COUNT = 128 * 1024 * 1024;
@@ -67,13 +68,18 @@ final class MessageReader {
   }
 
   String readString() {
+    return readString(Integer.MAX_VALUE);
+  }
+
+  /** Skips the string's bytes after the first {@code maxByteCount}. */
+  private String readString(int maxByteCount) {
     int start = buffer.position();
     int end = start;
     while (buffer.get(end) != 0) {
       end++;
     }
     buffer.position(end + 1);
-    return new String(buffer.array(), start, end - start, UTF_8);
+    return new String(buffer.array(), start, Math.min(end - start, maxByteCount), UTF_8);
   }
 
   /** Appends the current DataRow to {@code builder}. */
@@ -85,7 +91,10 @@ final class MessageReader {
   QueryError readError() {
     Map<Character, String> fields = new HashMap<>();
     for (byte code = readByte(); code != 0; code = readByte()) {
-      fields.put((char) code, readString());
+      fields.put(
+          (char) code,
+          QueryError.truncateText(
+              readString(MAX_ERROR_FIELD_BYTE_COUNT), QueryError.MAX_TEXT_LENGTH));
     }
     boolean isFatal = !fields.getOrDefault('V', "FATAL").equals("ERROR");
     return new QueryError(

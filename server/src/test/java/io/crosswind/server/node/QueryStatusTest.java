@@ -1,11 +1,15 @@
 package io.crosswind.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crosswind.server.http.ApiClient;
 import io.crosswind.server.postgres.TestPostgres;
+import java.sql.Connection;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryStatusTest {
   @Test
@@ -35,6 +39,22 @@ class QueryStatusTest {
       assertThat(report.path("state").asText()).isEqualTo("failed");
       assertThat(report.path("error").path("sqlstate").asText()).isEqualTo("22P02");
       assertThat(report.path("error").path("message").asText()).hasSize(4_096).endsWith("...");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "repeat(left(name, 8), 100000)::int",
+        "('{' || repeat(left(name, 8), 100000))::int[]",
+        "repeat(left(name, 8), 100000)::json"
+      })
+  void truncatesAnErrorThatQuotesALargeValue(String expression) throws Exception {
+    try (Connection connection = TestCluster.getOpen().connect(0, "root")) {
+      String sql = "SELECT %s FROM customers WHERE id = 1".formatted(expression);
+      assertThatThrownBy(() -> TestCluster.queryRows(connection, sql))
+          .hasFieldOrPropertyWithValue("SQLState", "22P02")
+          .satisfies(failure -> assertThat(failure.getMessage().length()).isLessThan(200_000));
     }
   }
 

@@ -18,8 +18,6 @@ final class Reports {
   /** Applies to each text of an error or a switch, and to the SQL in a listing. */
   private static final int MAX_TEXT_LENGTH = 4_096;
 
-  private static final String ELLIPSIS = "...";
-
   private Reports() {}
 
   static QueryReport replaceContent(QueryReport report, String sql, List<StageReport> stages) {
@@ -125,16 +123,7 @@ final class Reports {
   }
 
   private static String truncateText(String text) {
-    return truncateText(text, MAX_TEXT_LENGTH);
-  }
-
-  /** Never splits a surrogate pair, which would not survive encoding. */
-  private static String truncateText(String text, int maxLength) {
-    if (text.length() <= maxLength) {
-      return text;
-    }
-    int end = maxLength - ELLIPSIS.length();
-    return text.substring(0, Character.isLowSurrogate(text.charAt(end)) ? end - 1 : end) + ELLIPSIS;
+    return QueryError.truncateText(text, MAX_TEXT_LENGTH);
   }
 
   /** Returns the stages, cut so that they fit in one log entry. */
@@ -150,6 +139,9 @@ final class Reports {
 
   private static StageReport truncateSql(StageReport stage, int maxLength) {
     return stage.withDefinition(
-        stage.id(), truncateText(stage.sql(), maxLength), stage.inputs(), stage.isInFinalPlan());
+        stage.id(),
+        QueryError.truncateText(stage.sql(), maxLength),
+        stage.inputs(),
+        stage.isInFinalPlan());
   }
 }
