@@ -24,13 +24,16 @@ final class PageWriter {
 
   private PageWriter() {}
 
+  /** Writes nothing until the first batch is formatted, so that its failure can be answered. */
   static void writePage(ResultPage page, List<String> skippedSources, OutputStream output)
       throws IOException {
     ArrayNode columns = JsonNodeFactory.instance.arrayNode();
     for (ResultColumn column : page.columns()) {
       columns.addObject().put("name", column.name()).put("type", column.type().name());
     }
-    output.write("{\"columns\":%s,\"rows\":[".formatted(columns).getBytes(StandardCharsets.UTF_8));
+    var prefix =
+        ByteBuffer.wrap(
+            "{\"columns\":%s,\"rows\":[".formatted(columns).getBytes(StandardCharsets.UTF_8));
     var skippedByteCount = new AtomicInteger(1); // The first row has no comma before it.
     Function<byte[], ByteBuffer> formatter =
         encoded -> JsonRows.formatRows(BatchCodec.decodeBatch(encoded));
@@ -39,7 +42,11 @@ final class PageWriter {
       (page.encodedBatches().size() > 1
               ? batches.gather(Gatherers.mapConcurrent(MAX_PARALLEL_BATCH_COUNT, formatter))
               : batches.map(formatter))
-          .forEachOrdered(rows -> writeRows(rows.position(skippedByteCount.getAndSet(0)), output));
+          .forEachOrdered(rows -> {
+            writeRemaining(prefix, output);
+            writeRemaining(rows.position(skippedByteCount.getAndSet(0)), output);
+          });
+      writeRemaining(prefix, output);
     } catch (UncheckedIOException failure) {
       throw failure.getCause();
     }
@@ -51,9 +58,10 @@ final class PageWriter {
         "],\"next_cursor\":%s%s}".formatted(cursor, skipped).getBytes(StandardCharsets.UTF_8));
   }
 
-  private static void writeRows(ByteBuffer rows, OutputStream output) {
+  private static void writeRemaining(ByteBuffer buffer, OutputStream output) {
     try {
-      output.write(rows.array(), rows.arrayOffset() + rows.position(), rows.remaining());
+      output.write(buffer.array(), buffer.arrayOffset() + buffer.position(), buffer.remaining());
+      buffer.position(buffer.limit());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

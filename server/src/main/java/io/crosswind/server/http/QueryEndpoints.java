@@ -231,8 +231,7 @@ final class QueryEndpoints {
               .collect(Collectors.joining(",")));
     }
     if (format.equals("json")) {
-      context.contentType(ContentType.APPLICATION_JSON);
-      PageWriter.writePage(page, report.skippedSources(), context.outputStream());
+      sendJson(context, report, page);
     } else {
       sendCsv(context, report, page, format.equals("csv"));
     }
@@ -242,6 +241,26 @@ final class QueryEndpoints {
     context
         .contentType(ContentType.APPLICATION_JSON)
         .result(dispatcher.describeTables(RequestGuard.getClient(context)));
+  }
+
+  private static void sendJson(Context context, QueryReport report, ResultPage page)
+      throws IOException {
+    context.contentType(ContentType.APPLICATION_JSON);
+    var output = new CountingOutputStream(context.outputStream());
+    try {
+      PageWriter.writePage(page, report.skippedSources(), output);
+    } catch (RuntimeException failure) {
+      if (output.getCount() == 0) {
+        throw failure;
+      }
+      abortResponse(context, failure);
+    }
+  }
+
+  private static void abortResponse(Context context, Exception failure) {
+    ServletContextRequest.getServletContextRequest(context.req())
+        .getServletChannel()
+        .abort(failure);
   }
 
   private void sendCsv(
@@ -266,9 +285,7 @@ final class QueryEndpoints {
       writeCsv(context, report, firstPage, isForSpreadsheet, context.outputStream());
       context.res().flushBuffer();
     } catch (IOException | RuntimeException failure) {
-      ServletContextRequest.getServletContextRequest(context.req())
-          .getServletChannel()
-          .abort(failure);
+      abortResponse(context, failure);
     }
   }
 
