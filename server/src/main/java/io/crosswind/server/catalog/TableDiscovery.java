@@ -17,6 +17,7 @@ import io.crosswind.server.catalog.SourceInspections.Contents;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.config.TableConfig;
 import io.crosswind.server.source.PartitionGuard;
+import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.SourceDriver;
 import io.crosswind.server.source.SourceSchema;
 import io.crosswind.server.source.TableInspector;
@@ -150,7 +151,8 @@ public final class TableDiscovery {
 
   /**
    * Groups tables by name. Where a source has the name in several schemas, the schema that most
-   * sources use gets it, and the others become {@code SCHEMA_TABLE}.
+   * sources use gets it, even if the role may not read that table there, and the others become
+   * {@code SCHEMA_TABLE}.
    */
   private Map<String, List<SourceTable>> groupTables() {
     List<SourceTable> tables =
@@ -160,17 +162,38 @@ public final class TableDiscovery {
                     .filter(table -> !schema.childTables().contains(table.name())))
             .toList();
     Map<TableName, Long> sourceCounts =
-        tables.stream().collect(Collectors.groupingBy(SourceTable::name, Collectors.counting()));
-    Comparator<SourceTable> preference =
-        Comparator.<SourceTable>comparingLong(table -> -sourceCounts.getOrDefault(table.name(), 0L))
-            .thenComparing(table -> !table.name().schema().equals(PUBLIC_SCHEMA));
+        tables.stream()
+            .collect(Collectors.groupingBy(SourceTable::name, HashMap::new, Collectors.counting()));
+    Comparator<TableName> preference =
+        Comparator.<TableName>comparingLong(name -> -sourceCounts.getOrDefault(name, 0L))
+            .thenComparing(name -> !name.schema().equals(PUBLIC_SCHEMA));
+    Map<String, List<TableName>> forbiddenTables =
+        inspections.mapServers(
+            inspections.listPrimaries(),
+            server -> inspections.inspectServer(server, SchemaReader::listForbiddenTables));
+    forbiddenTables.values().stream()
+        .flatMap(List::stream)
+        .forEach(name -> sourceCounts.computeIfPresent(name, (_, count) -> count + 1));
     Set<String> plainNames =
         tables.stream().map(table -> table.name().name()).collect(Collectors.toSet());
     Set<TableName> takenNames = new HashSet<>();
     Map<String, List<SourceTable>> groups = new TreeMap<>();
-    for (SourceTable table : tables.stream().sorted(preference).toList()) {
+    for (SourceTable table :
+        tables.stream().sorted(Comparator.comparing(SourceTable::name, preference)).toList()) {
       String name = table.name().name();
-      if (!takenNames.add(new TableName(table.source(), name))) {
+      boolean isShadowed =
+          requireNonNull(forbiddenTables.get(table.source())).stream()
+              .anyMatch(other ->
+                  other.name().equals(table.name().name())
+                      && preference.compare(other, table.name()) < 0);
+      // A table of its own could separate the source from its group.
+      if (isShadowed && sourceCounts.getOrDefault(table.name(), 0L) == 1) {
+        notes.add(
+            "%s of source \"%s\" is not listed, because the role may not read the table that has this name in other sources."
+                .formatted(SqlText.quoteTableName(table.name()), table.source()));
+        continue;
+      }
+      if (isShadowed || !takenNames.add(new TableName(table.source(), name))) {
         name = table.name().schema() + "_" + name;
         if (plainNames.contains(name)
             || Utf8.encodedLength(name) > MAX_NAME_BYTE_COUNT

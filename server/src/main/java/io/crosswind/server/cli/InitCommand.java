@@ -93,13 +93,15 @@ final class InitCommand implements Callable<Integer> {
     Map<String, Object> document = new LinkedHashMap<>();
     document.put("nodes", describeNodes());
     var driver = new RoutingDriver(System::getenv);
+    List<String> notes = new ArrayList<>();
     List<SourceArguments.Source> sources =
         new SourceArguments(
                 driver,
                 new SecurityConfig(isInsecure, null, null),
                 configFile,
                 passwordDirectory,
-                passwordFile)
+                passwordFile,
+                notes::add)
             .listSources(sourceArguments.stream().map(InitCommand::parseArgument).toList());
     boolean isSecured = !isInsecure && !nodeArguments.isEmpty();
     if (isInsecure) {
@@ -110,7 +112,6 @@ final class InitCommand implements Callable<Integer> {
           ImmutableMap.of("certificate_dir", "certificates", "users_file", "users.yaml"));
     }
     ClusterConfig config;
-    List<String> notes = new ArrayList<>();
     document.putAll(new SectionWriter(sources, List.of(), Set.of()).describeSections());
     Files.writeString(configFile, formatYaml(document), StandardOpenOption.CREATE_NEW);
     try {

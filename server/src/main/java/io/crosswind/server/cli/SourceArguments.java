@@ -16,7 +16,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -33,7 +35,8 @@ record SourceArguments(
     SecurityConfig security,
     Path configFile,
     Path passwordDirectory,
-    @Nullable Path defaultPasswordFile) {
+    @Nullable Path defaultPasswordFile,
+    Consumer<String> noteOutput) {
   private static final Pattern WILDCARD_URL_PATTERN =
       Pattern.compile("(?<server>[^/]*//[^/]*/)[^/?]*\\*[^/?]*(?<parameters>(\\?.*)?)");
 
@@ -99,10 +102,17 @@ record SourceArguments(
                 .splitToStream(database)
                 .map(Pattern::quote)
                 .collect(Collectors.joining(".*")));
+    SourceUrl maintenanceUrl = parseUrl(formatUrl.apply(maintenanceDatabase));
+    Predicate<String> isMatch =
+        name -> namePattern.matcher(name).matches() && !name.equals(maintenanceDatabase);
+    checkForbiddenDatabases(
+        database,
+        listDatabases(maintenanceUrl, password, SchemaReader::listForbiddenDatabases).stream()
+            .filter(isMatch)
+            .toList());
     List<Source> sources =
-        listDatabases(parseUrl(formatUrl.apply(maintenanceDatabase)), password).stream()
-            .filter(
-                name -> namePattern.matcher(name).matches() && !name.equals(maintenanceDatabase))
+        listDatabases(maintenanceUrl, password, SchemaReader::listDatabases).stream()
+            .filter(isMatch)
             .map(name ->
                 new Source(
                     name.replaceAll("[^\\w.-]", "_"),
@@ -118,7 +128,23 @@ record SourceArguments(
     return sources;
   }
 
-  private List<String> listDatabases(SourceUrl url, Map<String, String> password) {
+  /** A lone {@code *} also matches the databases that a hosting provider keeps for itself. */
+  private void checkForbiddenDatabases(String pattern, List<String> names) {
+    if (names.isEmpty()) {
+      return;
+    }
+    if (!pattern.equals("*")) {
+      throw new ConfigException(
+          "the databases %s match \"%s\", but the role lacks CONNECT on them; grant it, or use patterns that exclude them"
+              .formatted(names, pattern));
+    }
+    noteOutput.accept(
+        "The databases %s are not listed, because the role lacks CONNECT on them."
+            .formatted(names));
+  }
+
+  private List<String> listDatabases(
+      SourceUrl url, Map<String, String> password, Function<SchemaReader, List<String>> query) {
     String passwordFile = password.get("password_file");
     var server =
         new ServerConfig(
@@ -131,7 +157,7 @@ record SourceArguments(
             passwordFile == null ? null : resolvePath(passwordFile),
             null);
     try {
-      return driver.inspectServer(server, security, SchemaReader::listDatabases);
+      return driver.inspectServer(server, security, query);
     } catch (QueryException failure) {
       throw new ConfigException(
           "cannot list the databases through %s: %s"

@@ -88,6 +88,16 @@ public interface SchemaReader {
   /** Returns the server's databases that the role may connect to, except templates. */
   List<String> listDatabases();
 
+  /** Returns the other databases that accept connections, if the role can see them. */
+  default List<String> listForbiddenDatabases() {
+    return List.of();
+  }
+
+  /** Returns the tables that the role can see but not read. */
+  default List<TableName> listForbiddenTables() {
+    return List.of();
+  }
+
   /** Returns one sentence for each privilege or setting that keeps the server from being read. */
   List<String> listErrors();
 

@@ -210,6 +210,33 @@ class InitAndCheckTest {
   }
 
   @Test
+  void initOmitsNoMatchAndTakesNoOtherSchemaForLackOfAGrant() {
+    server.executeScript("postgres", "CREATE ROLE clerk LOGIN");
+    for (int index = 0; index < 3; index++) {
+      server.executeScript("postgres", "CREATE DATABASE kiosk_" + index);
+      server.executeScript(
+          "kiosk_" + index,
+          "CREATE TABLE sales AS SELECT %d AS id; GRANT SELECT ON sales TO clerk".formatted(index));
+    }
+    server.executeScript(
+        "kiosk_2",
+        """
+        REVOKE CONNECT ON DATABASE kiosk_2 FROM PUBLIC; REVOKE SELECT ON sales FROM clerk;
+        CREATE SCHEMA staging; CREATE TABLE staging.sales AS SELECT 9 AS id;
+        GRANT USAGE ON SCHEMA staging TO clerk; GRANT SELECT ON staging.sales TO clerk
+        """);
+    String pattern = "kiosks=postgresql://clerk@127.0.0.1:%d/kiosk_*".formatted(server.getPort());
+
+    assertThat(runCommand(directory, "init", pattern))
+        .contains("the databases [kiosk_2] match \"kiosk_*\", but the role lacks CONNECT");
+
+    server.executeScript("postgres", "GRANT CONNECT ON DATABASE kiosk_2 TO PUBLIC");
+    assertThat(runCommand(directory, "init", pattern))
+        .contains("\"sales\" is missing at the members [kiosk_2]");
+    assertThat(directory.resolve("crosswind.yaml")).content().doesNotContain("staging");
+  }
+
+  @Test
   void initRecognizesTwoCopiesOfWhichEachHasDrifted() {
     for (int index = 0; index < 2; index++) {
       server.executeScript("postgres", "CREATE DATABASE pair_" + index);

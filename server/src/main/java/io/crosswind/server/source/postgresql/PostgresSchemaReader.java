@@ -211,6 +211,26 @@ record PostgresSchemaReader(
   }
 
   @Override
+  public List<String> listForbiddenDatabases() {
+    return readStrings(
+        Command.of(
+            "SELECT datname FROM pg_database WHERE datallowconn AND NOT datistemplate AND NOT has_database_privilege(oid, 'CONNECT') ORDER BY datname"));
+  }
+
+  @Override
+  public List<TableName> listForbiddenTables() {
+    Command query =
+        Command.of(
+            """
+            SELECT json_build_object('schema', nspname, 'name', relname)
+            FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+            WHERE relkind IN ('r', 'p', 'v', 'm', 'f')
+              AND NOT (has_schema_privilege(n.oid, 'USAGE') AND has_any_column_privilege(c.oid, 'SELECT'))\
+            """);
+    return parseRows(executeCommands(query).getFirst(), TableName.class);
+  }
+
+  @Override
   public List<String> listErrors() {
     return readStrings(Command.of(RoleChecks.ERRORS, Boolean.toString(server.isReplica())));
   }
