@@ -101,6 +101,11 @@ final class MergedScan implements StatementListener {
   }
 
   @Override
+  public void setSnapshotTaken(boolean isTaken) {
+    members.forEach(member -> member.listener.setSnapshotTaken(isTaken));
+  }
+
+  @Override
   public void recordScanProgress(StageProgress.ScanProgress progress) {
     members.forEach(member -> member.listener.recordScanProgress(progress));
   }

@@ -103,6 +103,11 @@ final class ParallelStatements implements AutoCloseable {
       }
 
       @Override
+      public void setSnapshotTaken(boolean isTaken) {
+        listener.setSnapshotTaken(isTaken);
+      }
+
+      @Override
       public void recordLockWait() {
         listener.recordLockWait();
       }

@@ -77,6 +77,11 @@ final class SlotListener implements StatementListener {
   }
 
   @Override
+  public void setSnapshotTaken(boolean isTaken) {
+    stageListener.setSnapshotTaken(isTaken);
+  }
+
+  @Override
   public void recordLockWait() {
     stageListener.recordLockWait();
   }

@@ -22,6 +22,12 @@ public interface StatementListener {
   /** Called after a {@link #recordSample} at which the statement was waiting for a lock. */
   default void recordLockWait() {}
 
+  /**
+   * Called with true once the server is known to have the statement's snapshot, and with false if a
+   * repetition takes a new one. A short statement may only return.
+   */
+  default void setSnapshotTaken(boolean isTaken) {}
+
   /** Called if an earlier gateway has already done some or all of the statement's work. */
   default void markResumed() {}
 

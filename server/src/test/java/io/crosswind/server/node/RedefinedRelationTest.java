@@ -252,6 +252,30 @@ class RedefinedRelationTest {
     }
   }
 
+  @Test
+  void silentStatementThatBeganBeforeAMoveSucceeds() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(1);
+        var client = new ApiClient(cluster, 0, "root", "");
+        PostgresConnection gate = cluster.getSource().openConnection("sales")) {
+      createGatedView(gate);
+      String table = "- {name: fees, source: sales, table: %s}\n";
+      cluster.updateConfig(0, text -> addRelations(text, table.formatted("gated"), ""));
+      TestPostgres.waitUntil(
+          () -> describeOutcome(cluster, "EXPLAIN TABLE fees").contains("gated"));
+      ApiClient.Response submission = client.postSql("TABLE fees");
+      TestPostgres.waitUntil(() -> cluster.countSlowStatements() == 1);
+      // The gateway samples its statements several times a second.
+      Thread.sleep(3_000);
+
+      cluster.updateConfig(0, text -> addRelations(text, table.formatted("replacement"), ""));
+      Thread.sleep(2_100);
+      gate.executeScript("SELECT pg_advisory_unlock(42)");
+
+      assertThat(client.getPath(client.waitForQuery(submission) + "/results").body())
+          .contains("[[\"10\"]]");
+    }
+  }
+
   /** A query can also wait between its analysis and its attempt in a queue for planning. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -280,9 +280,9 @@ final class Execution {
     return graph.getProgress(System.nanoTime());
   }
 
-  /** See {@link StageGraph#mapReadStartNanos}. */
-  synchronized Map<String, Long> mapReadStartNanos() {
-    return graph.mapReadStartNanos(System.nanoTime());
+  /** See {@link StageGraph#mapSnapshotNanos}. */
+  synchronized Map<String, Long> mapSnapshotNanos() {
+    return graph.mapSnapshotNanos(System.nanoTime());
   }
 
   /** Simulates the rest of the current plan. */

@@ -178,8 +178,8 @@ final class GroupMember implements QueryWork {
   }
 
   @Override
-  public Map<String, Long> mapReadStartNanos() {
-    return group.findRun().map(run -> run.execution().mapReadStartNanos()).orElse(Map.of());
+  public Map<String, Long> mapSnapshotNanos() {
+    return group.findRun().map(run -> run.execution().mapSnapshotNanos()).orElse(Map.of());
   }
 
   @Override

@@ -16,11 +16,8 @@ import org.jspecify.annotations.Nullable;
  * newer than the edit. See journal/bugs/bug-takeover-moved-rows.md. For one thread at a time.
  */
 final class MovedTableCheck {
-  /**
-   * A source's first stage may start this long after the submission or the edit, whichever is
-   * first.
-   */
-  private static final long MAX_START_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+  /** A snapshot may follow the edit, but only by this long after it and after the submission. */
+  private static final long MAX_SNAPSHOT_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final QueryWork work;
   private final CatalogService catalogService;
@@ -53,18 +50,19 @@ final class MovedTableCheck {
       return;
     }
     if (isResultComplete) {
-      // Only a stage's last report separates its wait for a connection from its execution.
+      // The rows may have overtaken the report of a repeated statement's new snapshot.
       var _ = cancellation.await(work.stopReading(null));
     }
-    Map<String, Long> startNanosBySource = work.mapReadStartNanos();
+    Map<String, Long> snapshotNanosBySource = work.mapSnapshotNanos();
     long receivedNanos = work.getRequest().receivedNanos();
     for (TableConfig table : movedTables) {
       // The edit can precede the submission of a portal that was bound earlier.
-      long earliestNanos =
-          Math.min(receivedNanos, catalogService.findEditNanos(table).orElse(receivedNanos));
+      long editNanos = catalogService.findEditNanos(table).orElse(receivedNanos);
+      long deadlineNanos =
+          Math.max(editNanos, Math.min(receivedNanos, editNanos) + MAX_SNAPSHOT_DELAY_NANOS);
       if (table.partitions().stream()
-          .flatMap(each -> Stream.ofNullable(startNanosBySource.get(each.source())))
-          .anyMatch(startNanos -> startNanos - earliestNanos > MAX_START_DELAY_NANOS)) {
+          .flatMap(each -> Stream.ofNullable(snapshotNanosBySource.get(each.source())))
+          .anyMatch(snapshotNanos -> snapshotNanos - deadlineNanos > 0)) {
         throw table.createMoveFailure();
       }
     }

@@ -40,8 +40,8 @@ sealed interface QueryWork permits GroupMember, CacheHit {
     return ExecutionProgress.NOT_STARTED;
   }
 
-  /** See {@link StageGraph#mapReadStartNanos}. */
-  default Map<String, Long> mapReadStartNanos() {
+  /** See {@link StageGraph#mapSnapshotNanos}. */
+  default Map<String, Long> mapSnapshotNanos() {
     return Map.of();
   }
 

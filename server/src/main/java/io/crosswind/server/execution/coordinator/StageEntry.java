@@ -18,6 +18,7 @@ import io.crosswind.server.source.PartitionProof;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinator's record of one run of a stage. Instants are on the coordinator's clock. */
@@ -43,6 +44,7 @@ final class StageEntry {
   private long reportedNanos = System.nanoTime();
   private long readyNanos = reportedNanos;
   private long advanceNanos = reportedNanos;
+  private @Nullable Long snapshotNanos;
   private boolean isInputActive;
 
   /**
@@ -85,6 +87,8 @@ final class StageEntry {
       }
       progress = status.progress();
       readyNanos = status.readyNanos() - clockOffsetNanos;
+      Long workerNanos = status.snapshotNanos();
+      snapshotNanos = workerNanos == null ? null : workerNanos - clockOffsetNanos;
     }
   }
 
@@ -156,6 +160,11 @@ final class StageEntry {
 
   long getReadyNanos() {
     return readyNanos;
+  }
+
+  /** See {@link WorkerReport.StageStatus#snapshotNanos}. */
+  Optional<Long> findSnapshotNanos() {
+    return Optional.ofNullable(snapshotNanos);
   }
 
   StageProgress getReportedProgress() {

@@ -295,22 +295,18 @@ final class StageGraph {
   }
 
   /**
-   * Returns when the current plan has begun to read each source. Rows can overtake their stage's
-   * report, so a stage that is not known to have started counts as starting at {@code nowNanos}.
+   * Returns the time by which the current plan had its snapshot of each source. Rows can overtake
+   * their stage's report, so an unconfirmed snapshot counts as taken at {@code nowNanos}.
    */
-  Map<String, Long> mapReadStartNanos(long nowNanos) {
+  Map<String, Long> mapSnapshotNanos(long nowNanos) {
     Map<Site.Server, Long> nanosBySite = new HashMap<>();
     for (StageEntry entry : planEntries) {
       StageProgress progress = entry.getReportedProgress();
-      boolean hasRun = progress.state() == State.RUNNING || progress.executionSeconds() > 0;
       // A stage that ends on an empty input takes no snapshot.
-      boolean isSkipped = entry.isFinished() && !hasRun && progress.queueSeconds() == 0;
+      boolean isSkipped =
+          entry.isFinished() && progress.queueSeconds() + progress.executionSeconds() == 0;
       if (entry.stage.site() instanceof Site.Server server && !isSkipped) {
-        long startNanos = entry.getReadyNanos() + (long) (1e9 * progress.queueSeconds());
-        nanosBySite.merge(
-            server,
-            hasRun || entry.isFinished() ? Math.max(entry.createdNanos, startNanos) : nowNanos,
-            Math::min);
+        nanosBySite.merge(server, entry.findSnapshotNanos().orElse(nowNanos), Math::min);
       }
     }
     Map<String, Long> nanosBySource = new HashMap<>();

@@ -24,6 +24,7 @@ final class StageClock implements StatementListener {
   private double attainedSeconds;
   private double storageSeconds;
   private boolean isResumed;
+  private @Nullable Long snapshotNanos;
   private StageProgress.@Nullable ScanProgress scan;
 
   private final Spool output;
@@ -50,6 +51,19 @@ final class StageClock implements StatementListener {
   @Override
   public synchronized void markResumed() {
     isResumed = true;
+  }
+
+  @Override
+  public synchronized void setSnapshotTaken(boolean isTaken) {
+    if (!isTaken) {
+      snapshotNanos = null;
+    } else if (snapshotNanos == null) {
+      snapshotNanos = System.nanoTime();
+    }
+  }
+
+  synchronized @Nullable Long getSnapshotNanos() {
+    return snapshotNanos;
   }
 
   @Override
@@ -112,10 +126,12 @@ final class StageClock implements StatementListener {
   @Override
   public synchronized void recordScanProgress(StageProgress.ScanProgress progress) {
     scan = progress;
+    setSnapshotTaken(true);
   }
 
   /** The gateway knows which part of the running time was a wait for a connection or a snapshot. */
   synchronized void applyTiming(SourceTiming timing) {
+    setSnapshotTaken(true);
     long waitNanos =
         Math.max(0, getNanos(State.RUNNING) - (long) (timing.executionSeconds() * 1e9));
     nanosByState.merge(State.RUNNING, -waitNanos, Long::sum);

@@ -159,7 +159,8 @@ final class StageRun {
 
   WorkerReport.StageStatus getStatus() {
     StageProgress progress = clock.getProgress();
-    return new WorkerReport.StageStatus(number, progress, clock.getReadyNanos(), error);
+    return new WorkerReport.StageStatus(
+        number, progress, clock.getReadyNanos(), error, clock.getSnapshotNanos());
   }
 
   /** Stops the stage if it is unfinished. Its output never finishes, so no consumer uses a part. */
@@ -329,6 +330,7 @@ final class StageRun {
     Consumer<Batch> sink =
         batch -> {
           if (output.getRowCount() == 0) {
+            clock.setSnapshotTaken(true);
             siteSnapshot.recordReport();
           }
           appendBatch(batch);

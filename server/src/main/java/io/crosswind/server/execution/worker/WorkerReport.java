@@ -48,7 +48,17 @@ public record WorkerReport(
    * The state of one stage.
    *
    * @param readyNanos when the stage's inputs were complete, or when it was assigned until then
+   * @param snapshotNanos when the source was first known to have taken the stage's snapshot
    */
   public record StageStatus(
-      int number, StageProgress progress, long readyNanos, @Nullable QueryError error) {}
+      int number,
+      StageProgress progress,
+      long readyNanos,
+      @Nullable QueryError error,
+      @Nullable Long snapshotNanos) {
+    public StageStatus(
+        int number, StageProgress progress, long readyNanos, @Nullable QueryError error) {
+      this(number, progress, readyNanos, error, null);
+    }
+  }
 }

@@ -405,6 +405,7 @@ final class Transaction {
 
     private void awaitStatement() {
       isStatementRunning = true;
+      listener.setSnapshotTaken(true);
       runningStatement = new RunningStatement(worker, listener);
       worker.setReadTimeout(Duration.ZERO);
     }

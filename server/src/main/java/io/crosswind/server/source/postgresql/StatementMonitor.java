@@ -177,6 +177,7 @@ final class StatementMonitor {
     sampledLeases.forEach((processId, lease) -> {
       CommandResult.Row row = rowsByProcessId.get(processId);
       if (row != null) {
+        lease.getListener().setSnapshotTaken(true);
         applySample(lease, row);
       } else {
         lease.recordIdleBackend();

@@ -57,19 +57,22 @@ class StageGraphTest {
   }
 
   @Test
-  void unreportedStageHasBegunItsReadNowAndASkippedOneNever() {
+  void snapshotCountsAsTakenNowUntilItsSourceHasConfirmedIt() {
     adoptPlan(keys, lookup, join);
     long nowNanos = System.nanoTime() + 5_000_000_000L;
-    assertThat(graph.mapReadStartNanos(nowNanos))
+    assertThat(graph.mapSnapshotNanos(nowNanos))
         .isEqualTo(Map.of("crm", nowNanos, "orders", nowNanos));
 
     StageEntry first = graph.getStage(1);
     var running = new StageProgress(StageProgress.State.RUNNING, 0, 0, 0, 1, 0, 0);
     first.applyStatus(new WorkerReport.StageStatus(1, running, first.createdNanos, null), 0);
     finishStage(2);
+    assertThat(graph.mapSnapshotNanos(nowNanos)).isEqualTo(Map.of("crm", nowNanos));
 
-    assertThat(graph.mapReadStartNanos(nowNanos))
-        .isEqualTo(Map.of("crm", first.createdNanos + 1_000_000_000));
+    first.applyStatus(
+        new WorkerReport.StageStatus(1, running, first.createdNanos, null, nowNanos - 7), 3);
+
+    assertThat(graph.mapSnapshotNanos(nowNanos)).isEqualTo(Map.of("crm", nowNanos - 10));
   }
 
   @Test
