@@ -10,10 +10,11 @@ id BETWEEN 300 AND 16000 AND abs(id) = id;
 id % 5 = 2 AND id % 10 = [2|7];
 true;
 
+-- Every m has two decimals, so that equal values are equal as text.
 -- rule LARGE_INPUT
-(SELECT id, g AS k, account_id AS r, amount::numeric AS m FROM postings WHERE {MISESTIMATED});
+(SELECT id, g AS k, account_id AS r, amount::numeric(10,2) AS m FROM postings WHERE {MISESTIMATED});
 (SELECT id, g AS k, id / 3 AS r, amount AS m FROM scans WHERE {MISESTIMATED}[| AND note LIKE '%a%']);
-(SELECT id, id % 11 AS k, previous_id AS r, id::numeric AS m FROM links WHERE {MISESTIMATED});
+(SELECT id, id % 11 AS k, previous_id AS r, id::numeric(10,2) AS m FROM links WHERE {MISESTIMATED});
 
 -- The rows have the columns k, j, id and m.
 -- rule LARGE_JOIN
@@ -26,9 +27,9 @@ SELECT * FROM (SELECT k, r AS j, id, m FROM {LARGE_INPUT} a UNION ALL SELECT k, 
 -- rule LARGE_BLOCK
 SELECT count(*) AS a, count(j) AS b, sum(m) AS c FROM ({LARGE_JOIN}) r;
 SELECT k::bigint AS a, count([*|DISTINCT j]) AS b, sum(m) AS c FROM ({LARGE_JOIN}) r GROUP BY [k|ROLLUP (k)];
-SELECT DISTINCT k::bigint AS a, j::bigint AS b, 0::numeric AS c FROM ({LARGE_JOIN}) r;
+SELECT DISTINCT k::bigint AS a, j::bigint AS b, 0.00 AS c FROM ({LARGE_JOIN}) r;
 SELECT id::bigint AS a, j::bigint AS b, m AS c FROM ({LARGE_JOIN}) r ORDER BY [1, 2, 3|3 DESC, 1, 2] LIMIT [5|50|1000];
-SELECT count(*) AS a, 0::bigint AS b, 0::numeric AS c FROM (SELECT * FROM ({LARGE_JOIN}) r LIMIT [100|5000]) l;
+SELECT count(*) AS a, 0::bigint AS b, 0.00 AS c FROM (SELECT * FROM ({LARGE_JOIN}) r LIMIT [100|5000]) l;
 SELECT id::bigint AS a, count(*) OVER (PARTITION BY k) AS b, m AS c FROM ({LARGE_JOIN}) r;
 
 -- rule OVERRUN_QUERY
