@@ -152,6 +152,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Views as grants, and views that users save](clients-views.md)
 - [LDAP, OIDC and service accounts](security-sign-in.md)
 - [Row filters and masks](security-policies.md)
+- [Errors of rows that a policy hides](errors-of-hidden-rows.md)
 - [The query history](query-history.md)
 - [What TLS costs on the main job](security-tls-cost.md)
 

@@ -52,10 +52,4 @@ An earlier run had 20 and 27 ms for the key, over 40 queries, and 368 and 265 ms
 
 Markers now [encode their digits](bugs/bug-mysql-impossible-date-comparisons.md), so nodes compare and join on them. They [pass unions and groupings](bugs/bug-mysql-hidden-rows-below-unions.md), and are checked [above a grouping or `LIMIT`](bugs/bug-mysql-row-filter-pushdown.md).
 
-**Open.** A partition's guard (23514) still runs at the source, so it can fail for a hidden row; `MySqlSourceTest.raisesNoErrorForAHiddenRowOutsideItsPartition` is the expected failure. These options were examined, and none was built:
-
-| Option | Objection |
-|---|---|
-| A marker in the partition column | The row filter would read the marker instead of the value, and silently drop a visible row. |
-| A flag column, checked above the barrier | Co-located joins and partition-wise groupings rely on the guard. Below the check they would lose or split a misplaced row without an error. |
-| A guard over the whole table, which no condition can steer | A full scan for each restricted query. |
+A partition's guard, and a computation below a barrier's filter, use [a flag column](errors-of-hidden-rows.md).

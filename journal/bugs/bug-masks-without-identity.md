@@ -15,7 +15,7 @@
 
 Refusing every new column was rejected: each `ADD COLUMN` would fail the restricted users' queries.
 
-**No fix exists** for a MySQL column that is renamed and moved away while a new one takes its name and position: both definitions equal those of an `ADD COLUMN`, and InnoDB's column IDs need the `PROCESS` privilege. `RenameHistoryTest` has the expected failure.
+A MySQL column that is renamed and moved has [a stricter rule](bug-mysql-renames.md).
 
 **Cost.** A column that is added at a masked column's position, or beside it with its type, fails restricted users with 55000 until it has a mask. Equal names on unrelated MySQL servers ask for an exact grant.
 

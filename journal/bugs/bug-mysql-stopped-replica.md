@@ -11,10 +11,10 @@
 | Replica | MySQL 9.6 | MariaDB 10.11 |
 |---|---|---|
 | Configured or stopped | `Com_change_replication_source`, `Com_replica_start`, `Com_replica_stop` | `Com_change_master`, `Slave_heartbeat_period` |
-| Restarted | No sign | `Slave_heartbeat_period` |
+| Restarted | `SOURCE_POS_WAIT`, which needs no privilege: it fails if there is a named channel, and is not NULL if the applier runs and the log's name matches | `Slave_heartbeat_period` |
 
-**Open.** A restarted, writable MySQL replica shows no sign; `MySqlConnectionTest.refusesAWritableMySqlReplicaAfterARestart` is the expected failure. Foreign UUIDs in `gtid_executed` also mark every restored or promoted primary. Requiring the privilege of all sources would refuse every account that has only `SELECT`.
+**Open.** A restarted, writable MySQL replica shows no sign if its default channel's applier is not running, or its source's log has an unusual name; `MySqlConnectionTest.refusesAWritableMySqlReplicaWhoseApplierHasNotStarted` is the expected failure. Foreign UUIDs in `gtid_executed` also mark every restored or promoted primary. Requiring the privilege of all sources would refuse every account that has only `SELECT`.
 
-**Cost.** A promoted replica needs the privilege until its next restart.
+**Cost.** A promoted replica needs the privilege until its next restart. So does a primary that has run a replication command without effect, whose counters equal those of a replica that was stopped after a restart.
 
-**Test.** `MySqlConnectionTest.refusesAStoppedWritableReplicaWithoutThePrivilege`, which was an expected failure, and `refusesAWritableReplicaThatIsStoppedAfterARestart`.
+**Test.** `MySqlConnectionTest.refusesAStoppedWritableReplicaWithoutThePrivilege`, which was an expected failure, `refusesAWritableReplicaThatIsStoppedAfterARestart` and `refusesAWritableMySqlReplicaAfterARestart`.

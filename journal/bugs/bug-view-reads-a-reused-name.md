@@ -11,8 +11,8 @@ Undoing a rename revives it. A `columns` entry that follows the rename is unaffe
 
 Saving each partition's OID and column numbers in the view was rejected. It needs no history, but grows with the partitions, is copied to the log with each query, and is void after a restore.
 
-**Not detected.** A table that is dropped and created again, or swapped with its predecessor dropped: that equals a restore from a dump, after which PostgreSQL's views bind by name too, and nightly rebuilds depend on it. MySQL has no numbers.
+**Not detected.** A table that is dropped and created again, or swapped with its predecessor dropped: that equals a restore from a dump, after which PostgreSQL's views bind by name too, and nightly rebuilds depend on it. MySQL has no numbers, and [its own rule](bug-mysql-renames.md).
 
 **Cost.** A migration that replaces a column by a new one of the same name requires `CREATE OR REPLACE VIEW`. So does the restore of a source whose renamed table still exists.
 
-**Test.** `ReusedNameTest`, and `PolicyGuardTest.savedViewNeverReadsAnotherColumnOfTheSameName`. Its namesake in `MySqlSourceTest` is expected to fail.
+**Test.** `ReusedNameTest`, and `PolicyGuardTest.savedViewNeverReadsAnotherColumnOfTheSameName`.
