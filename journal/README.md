@@ -194,6 +194,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Reviews and verdicts on suspected bugs
 
+- [Limits of gateways that 0.5.0 keeps](review-source-limits-0.5.md)
 - [Leads from the independent tests of access control](leads-access.md)
 - [Leads from the independent tests of the SQL clients](leads-clients.md)
 - [Verdicts on the leads about durability](leads-durability.md)

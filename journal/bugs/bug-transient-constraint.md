@@ -26,4 +26,4 @@ The check follows the `COMMIT` in one pipeline, so this needs a backend that is 
 
 **Cost.** One more command for each statement, which reads the sizes of its tables' index files.
 
-**Test.** `TableCheckTest`.
+**Test.** `TableCheckTest`. `earlyCheckDetectsATransientConstraint` is expected to fail.

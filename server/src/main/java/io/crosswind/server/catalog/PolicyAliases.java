@@ -209,8 +209,16 @@ final class PolicyAliases {
         id.originOids().forEach(oid -> tablesByOrigin.put(new Origin(address, oid), name));
       }
     }
+    List<Long> storedOids =
+        storedName == null ? List.of() : sourceOids.getOrDefault(storedName, List.of());
+    Set<TableName> originNames =
+        schema.tableOids().stream()
+            .filter(id -> storedOids.contains(id.oid()))
+            .map(SourceSchema.TableOid::name)
+            .collect(Collectors.toSet());
     schema.nameHistory().tableRenames().stream()
-        .filter(rename -> rename.formerName().equals(storedName))
+        .filter(rename ->
+            rename.formerName().equals(storedName) || originNames.contains(rename.formerName()))
         .flatMap(rename -> sourceOids.getOrDefault(rename.name(), List.of()).stream())
         .forEach(oid -> tablesByOrigin.put(new Origin(address, oid), name));
     listTwins(schema, storedName)

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -88,6 +89,8 @@ final class PossibleRenames {
             .forEach(each ->
                 tableRenames.add(new PossibleTableRename(each.formerName(), rename.name())));
       }
+    } else {
+      tableRenames.addAll(listFormerAncestors());
     }
     for (TableOid id : imported.tableOids()) {
       SourceTable table = tables.get(id.name());
@@ -111,6 +114,46 @@ final class PossibleRenames {
         absentTables,
         tableRenames.stream().filter(each -> knownNames.contains(each.name())).toList(),
         columnRenames.stream().filter(each -> knownNames.contains(each.table())).toList());
+  }
+
+  /**
+   * A detached partition or child has rows that had the names of its ancestors. Its records follow
+   * a rename of either table.
+   */
+  private List<PossibleTableRename> listFormerAncestors() {
+    Map<Long, TableOid> ids = Maps.uniqueIndex(imported.tableOids(), TableOid::oid);
+    Function<TableName, Stream<TableName>> streamNames =
+        name ->
+            Stream.concat(
+                Stream.of(name),
+                Stream.ofNullable(previousIds.get(name))
+                    .flatMap(id -> Stream.ofNullable(ids.get(id.oid())))
+                    .map(TableOid::name));
+    List<PossibleTableRename> records = new ArrayList<>(previous.nameHistory().tableRenames());
+    // The origins are not translated to another server's OIDs.
+    if (!previous.nameHistory().isOfOtherServer(imported.nameHistory())) {
+      Map<Long, TableName> previousNames = new HashMap<>();
+      previous.tableOids().forEach(id -> previousNames.put(id.oid(), id.name()));
+      for (TableName child : previous.childTables()) {
+        TableOid before = previousIds.get(child);
+        TableOid after = before == null ? null : ids.get(before.oid());
+        if (before != null && after != null) {
+          before.originOids().stream()
+              .filter(oid -> !after.originOids().contains(oid))
+              .flatMap(oid -> Stream.ofNullable(previousNames.get(oid)))
+              .forEach(ancestor -> records.add(new PossibleTableRename(ancestor, child)));
+        }
+      }
+    }
+    return records.stream()
+        .flatMap(each ->
+            streamNames
+                .apply(each.formerName())
+                .flatMap(ancestor ->
+                    streamNames
+                        .apply(each.name())
+                        .map(child -> new PossibleTableRename(ancestor, child))))
+        .toList();
   }
 
   /**

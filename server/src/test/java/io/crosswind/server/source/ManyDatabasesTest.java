@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway of a server for which {@link ConnectionBudget.Settings#hasManySessions} is true. */
 @Tag("slow")
@@ -122,6 +123,28 @@ class ManyDatabasesTest {
           "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE wait_event = 'PgSleep'");
       return results.stream().allMatch(CompletableFuture::isDone);
     });
+  }
+
+  @Test
+  @ExpectedToFail(value = "each database has its own slots", withExceptions = AssertionError.class)
+  void databasesShareTheSlotsOfTheirServer() {
+    int slotCount = 8;
+    IntStream.range(0, DATABASE_COUNT)
+        .forEach(index -> gateway.gateway.setSlotLimit("s" + index, slotCount));
+    String sql =
+        "SELECT (%s AND slept IS NOT NULL) FROM pg_sleep(3) AS slept".formatted(SLEEP_COUNT_SQL);
+    List<CompletableFuture<Integer>> sleepCounts =
+        IntStream.range(0, DATABASE_COUNT)
+            .mapToObj(index ->
+                startTask(() -> {
+                  try (SnapshotLease lease = gateway.gateway.openSnapshot("s" + index, true)) {
+                    return Integer.parseInt(queryExclusively(lease, sql));
+                  }
+                }))
+            .toList();
+
+    assertThat(sleepCounts.stream().map(CompletableFuture::join).toList())
+        .allMatch(count -> count < slotCount);
   }
 
   private static QueryError executeUntilError(SnapshotLease lease, String sql) {

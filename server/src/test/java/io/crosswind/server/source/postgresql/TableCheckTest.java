@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.planner.schema.TableTraits;
 import io.crosswind.planner.schema.TableVersion;
+import io.crosswind.server.postgres.Command;
 import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
 import java.nio.file.Path;
@@ -14,11 +15,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A constraint is added after the snapshot, and dropped between a statement and its final check.
@@ -30,6 +33,7 @@ class TableCheckTest {
       new TableTraits(false, true, false, false, false, false, true, null, Map.of());
 
   @TempDir Path directory;
+  private Function<TableCheck, List<Command>> finalCommands = TableCheck::createFinalCommands;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -81,6 +85,16 @@ class TableCheckTest {
             "SELECT count(*) - 1 FROM (VALUES (1)) AS v (id) LEFT JOIN %s USING (id)"
                 .formatted(table),
             removal));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a large result's early check can follow the end of its statement",
+      withExceptions = AssertionError.class)
+  void earlyCheckDetectsATransientConstraint() {
+    finalCommands = TableCheck::createComparisonCommands;
+    assertDetected(
+        "ALTER amount SET NOT NULL", "ALTER amount DROP NOT NULL", /* isResultSmall= */ false);
   }
 
   @Test
@@ -147,7 +161,7 @@ class TableCheckTest {
       connection.executePipeline(check.createCommandsAfter());
       connection.execute("COMMIT");
       server.executeScript("postgres", removal);
-      connection.executePipeline(check.createFinalCommands());
+      connection.executePipeline(finalCommands.apply(check));
       return check;
     }
   }

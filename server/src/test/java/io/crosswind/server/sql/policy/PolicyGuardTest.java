@@ -386,6 +386,37 @@ class PolicyGuardTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"logins, logins", "payments, payments_view"})
+  void detachedPartitionStaysHidden(String parent, String restrictedName) throws IOException {
+    Consumer<String> executor =
+        sql -> cluster.getSource().executeScript("sales", sql.formatted(parent));
+    executor.accept(
+        """
+        CREATE TABLE %1$s (branch text) PARTITION BY LIST (branch); CREATE VIEW %1$s_view AS TABLE %1$s;
+        CREATE TABLE %1$s_0 PARTITION OF %1$s DEFAULT; INSERT INTO %1$s VALUES ('secret')\
+        """);
+    try {
+      updateConfig(text ->
+          text.replace(
+              CLAIMS_POLICY,
+              CLAIMS_POLICY
+                  + "  - {table: %s, group: eu, row_filter: 'false'}\n".formatted(restrictedName)));
+      waitUntil(() -> runQuery("ana", "TABLE " + restrictedName).isEmpty());
+
+      executor.accept("ALTER TABLE %1$s DETACH PARTITION %1$s_0");
+      for (int index = 1; index <= 2; index++) {
+        String sql = "TABLE sales.%s_%d".formatted(parent, index);
+        executor.accept("ALTER TABLE %1$s_" + (index - 1) + " RENAME TO %1$s_" + index);
+        waitUntil(() -> runQuery("root", sql).equals("secret"));
+
+        assertThat(runQuery("ana", sql)).startsWith("error 42501");
+      }
+    } finally {
+      updateConfig(text -> text);
+    }
+  }
+
   @Test
   void savedViewNeverReadsAnotherColumnOfTheSameName() throws SQLException {
     cluster.getSource().executeScript("sales", "CREATE TABLE prices AS SELECT 100 AS amount");
