@@ -205,6 +205,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Verdicts on the leads about overload](leads-overload.md)
 - [Verdicts on the leads about sources](leads-sources.md)
 - [Leads from the independent tests of plan switches](leads-switching.md)
+- [Clients' records in bursts with a lost node](review-bursts-with-a-lost-node.md)
 - [Five tests whose workloads were narrowed](review-narrowed-workloads.md)
 - [Review of the tests that lost lines since 0.2.0](review-changed-tests.md)
 - [Clients' histories with sharing, caching and policies](review-final-histories.md)

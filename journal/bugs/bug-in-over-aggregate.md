@@ -6,6 +6,9 @@
 
 **Cause.** A semi or anti join is printed as `EXISTS`, and its condition became the aggregate's `HAVING`. PostgreSQL runs such a subquery once for each outer row.
 
-**Fix.** If the condition tests no group key, or the aggregate has grouping sets, the aggregate is a subquery of its own below `OFFSET 0`, which PostgreSQL joins. A condition on a key stays, because it can use an index.
+**Fix.** If the condition tests no group key, or the aggregate has grouping sets, the aggregate is a subquery of its own below `OFFSET 0`, which PostgreSQL joins. A condition on a key stayed, because it can use an index.
 
-**Test.** The last case of `source-evaluation.sql`.
+That left the commonest form, `IN (SELECT k FROM t GROUP BY k HAVING count(*) > 1)`, quadratic wherever `k` has no index or few values. The generator of real overruns found it in its first 2,000 queries: 19,000 rows reached a timeout of 30 s.
+The condition now stays only if it is an equality on a key that leads an index and has at most 100 rows for each value. Otherwise the plan is the one that PostgreSQL has for `IN`.
+
+**Test.** The last two cases of `source-evaluation.sql`.

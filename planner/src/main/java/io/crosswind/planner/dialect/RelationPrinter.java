@@ -40,7 +40,6 @@ import io.crosswind.planner.dialect.Binding.Kind;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.SqlText;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -208,7 +207,10 @@ final class RelationPrinter {
 
   private SelectBlock printJoin(Join join) {
     if (join.kind() == JoinKind.SEMI || join.kind() == JoinKind.ANTI) {
-      Relation right = repeatsAggregation(join) ? Limit.createBarrier(join.right()) : join.right();
+      Relation right =
+          AggregateSearch.repeatsAggregation(join, target)
+              ? Limit.createBarrier(join.right())
+              : join.right();
       Relation matches = Relations.filter(right, Scalars.listConjuncts(join.condition()));
       Scalar exists = new Subquery(SubqueryKind.EXISTS, matches, null, Types.BOOLEAN);
       return printFilter(
@@ -242,29 +244,6 @@ final class RelationPrinter {
       left.fromItems.add(item);
     }
     return left;
-  }
-
-  /**
-   * Returns whether the condition of a semi or anti join would become a HAVING that cannot reduce
-   * the aggregate's input. PostgreSQL would compute the whole aggregate for each left row.
-   */
-  private static boolean repeatsAggregation(Join join) {
-    if (!(Relations.skipRowwiseOperators(join.right()) instanceof Aggregate aggregate)
-        || Relations.isDependent(join)) {
-      return false;
-    }
-    Set<Variable> tested = new HashSet<>(Scalars.listVariables(join.condition()));
-    for (Relation operator = join.right();
-        !(operator instanceof Aggregate);
-        operator = Relations.listInputs(operator).getFirst()) {
-      if (operator instanceof Project project) {
-        project.assignments().stream()
-            .filter(each -> tested.contains(each.variable()))
-            .toList()
-            .forEach(each -> tested.addAll(Scalars.listVariables(each.value())));
-      }
-    }
-    return !aggregate.groupingSets().isEmpty() || Collections.disjoint(tested, aggregate.keys());
   }
 
   private SelectBlock printJoinOperand(Relation operand, boolean isNullable, boolean isFull) {

@@ -48,3 +48,16 @@ SET statement_timeout = '60s';
 SELECT id FROM many_keys WHERE id IN (SELECT count(*)::int / 1000 FROM many_keys a, generate_series(1, 10));
 SELECT id FROM many_keys WHERE id IN (SELECT max(id) FROM many_keys, generate_series(1, 10) GROUP BY id % 3);
 SELECT id FROM many_keys WHERE id IN (SELECT id % 3 FROM many_keys, generate_series(1, 10) GROUP BY ROLLUP (1));
+
+-- at a
+CREATE TABLE repeated_keys AS SELECT id, id % 90000 AS unindexed_key, id % 3 AS indexed_key FROM generate_series(1, 100000) id;
+CREATE INDEX ON repeated_keys (id);
+CREATE INDEX ON repeated_keys (indexed_key);
+ANALYZE repeated_keys;
+
+-- So it does if the condition is on a group key, unless an index finds that key's few rows.
+SET statement_timeout = '60s';
+SELECT count(*) FROM repeated_keys WHERE id IN (SELECT unindexed_key FROM repeated_keys GROUP BY 1 HAVING count(*) > 1);
+SELECT count(*) FROM repeated_keys WHERE id % 5 IN (SELECT indexed_key FROM repeated_keys GROUP BY 1 HAVING sum(id) > 1);
+SELECT count(*) FROM repeated_keys WHERE unindexed_key IN (SELECT id / 2 FROM repeated_keys GROUP BY id HAVING count(*) = 1);
+SELECT count(*) FROM repeated_keys WHERE unindexed_key IN (SELECT id FROM repeated_keys GROUP BY id HAVING count(*) = 1);
