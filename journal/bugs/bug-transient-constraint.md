@@ -24,6 +24,6 @@ The check follows the `COMMIT` in one pipeline, so this needs a backend that is 
 
 **Limit.** If a statement with several batches has ended at the server, and the `DROP` commits before the early check, its first rows leave before the error. A `LIMIT` on a node can then finish with them.
 
-**Cost.** One more command for each statement, which reads the sizes of its tables' index files.
+**Cost.** One more command for each statement. With three indexes, its median was 97 to 155 µs in three runs of `pgbench` on a busy machine, beside 26 to 29 µs for a lookup by key. Reading `pg_locks` took 47 to 85 µs there with no other session, so the test of sizes pays only at a server with many locks. The effect on whole queries was not measured.
 
 **Test.** `TableCheckTest`. `earlyCheckDetectsATransientConstraint` is expected to fail.
