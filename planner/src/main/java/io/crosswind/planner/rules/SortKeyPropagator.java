@@ -177,8 +177,7 @@ final class SortKeyPropagator {
 
   private boolean followsSortedJoin(Relation relation) {
     return findOrderOrigin(relation) instanceof Join join
-        && !Relations.isDependent(join)
-        && findSortedInputIndex(join).isPresent();
+        && (Relations.isDependent(join) ? followsSortedJoin(join.left()) : hasSortedInput(join));
   }
 
   /** Returns the first input of {@code join} that has an ORDER BY and is in every output row. */
@@ -209,11 +208,12 @@ final class SortKeyPropagator {
     return result;
   }
 
-  /** Skips the operators that keep the order of their input. */
+  /** Skips the operators that return their rows in order if their input has one. */
   private Relation findOrderOrigin(Relation relation) {
     return switch (relation) {
       case Filter _, With _ -> findOrderOrigin(Relations.listInputs(relation).getLast());
-      case Project project when !project.returnsSets() -> findOrderOrigin(project.input());
+      case Project project -> findOrderOrigin(project.input());
+      case Window window when window.partitionKeys().isEmpty() -> findOrderOrigin(window.input());
       case Limit limit when limit.order().isEmpty() -> findOrderOrigin(limit.input());
       case CommonTableScan scan -> {
         SortedRows definition = definitionsByTableId.get(scan.tableId());
@@ -468,8 +468,15 @@ final class SortKeyPropagator {
 
   /** Prefers a {@code row_number} call to the input's keys, because it also orders their ties. */
   private SortedRows deriveWindowKeys(Window window) {
-    SortedRows rows =
-        window.order().isEmpty() ? inheritKeys(window, List.of()) : SortedRows.ofUnordered(window);
+    SortedRows rows;
+    if (window.order().isEmpty()) {
+      rows = inheritKeys(window, List.of());
+    } else if (followsSortedJoin(window.input())) {
+      // These may be the join's keys, which the window has been given.
+      rows = new SortedRows(window, window.order(), true);
+    } else {
+      rows = SortedRows.ofUnordered(window);
+    }
     List<SortKey> numbers =
         window.calls().stream()
             .filter(call -> call.routine().name().equals("row_number"))
@@ -531,6 +538,12 @@ final class SortKeyPropagator {
           true);
     }
     SortedRows right = deriveKeys(join.right());
+    if (right.keys().isEmpty() && followsSortedJoin(join.left())) {
+      return new SortedRows(
+          new Join(join.kind(), left.relation(), join.right(), join.condition()),
+          left.keys(),
+          true);
+    }
     // Without inner keys, the rows of one outer row tie, and a sort may reorder them.
     // No join key or limit moves below the row number, so an unordered outer input gets it only
     // for a lost sort.

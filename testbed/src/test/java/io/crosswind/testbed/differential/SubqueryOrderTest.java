@@ -8,6 +8,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Orders that SQL does not promise, but that PostgreSQL keeps. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -54,6 +56,24 @@ class SubqueryOrderTest {
     String rows = "(SELECT id, account_id FROM sorted_scans ORDER BY score DESC LIMIT 200)";
     compareOrderedRows("WITH s AS " + rows + join);
     compareOrderedRows("WITH s AS " + rows + join + " WHERE s.id > (SELECT min(id) FROM s)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT s.id, count(*) OVER () FROM %s",
+        "SELECT s.id, row_number() OVER () FROM %s",
+        "SELECT s.id, lag(s.id) OVER (), count(*) OVER () FROM %s",
+        "SELECT s.id, unnest(ARRAY[s.id, 1]) FROM %s",
+        "SELECT s.id, n FROM %s, unnest(ARRAY[s.id, 1]) n",
+        "SELECT s.id, n FROM %s, LATERAL (SELECT count(*) n FROM sorted_scans t WHERE t.score = s.id) l",
+        "SELECT s.id, n FROM %s LEFT JOIN LATERAL (SELECT t.id n FROM sorted_scans t WHERE t.score = s.id LIMIT 1) l ON true"
+      })
+  void keepsTheOrderOfAJoinAcrossAWindowOrLateral(String template) {
+    String sql =
+        template.formatted(SORTED_ROWS + " LEFT JOIN sorted_accounts a ON a.id = account_id");
+    compareOrderedRows(sql);
+    compareOrderedRows(sql + " LIMIT 3");
   }
 
   @Test
