@@ -8,6 +8,8 @@
 
 **Fix.** `init` refuses a pattern that matches a database without `CONNECT`. A lone `*` only names such databases, because hosting providers have some of their own. An unreadable table keeps its name from another schema's table, so the member stays in its group, and queries of that table fail until it is granted. MySQL hides what an account may not read, so this holds only for PostgreSQL.
 
-**Test.** `InitAndCheckTest.initOmitsNoMatchAndTakesNoOtherSchemaForLackOfAGrant`.
+The first version also counted unreadable tables when it chose a name's schema. A second independent test showed that one readable base table then took the name from a view that all members could read, so only readable tables count.
+
+**Test.** `InitAndCheckTest.initOmitsNoMatchAndTakesNoOtherSchemaForLackOfAGrant` and `initPrefersTheSchemaThatEveryMatchCanRead`.
 
 **Cost.** `init` connects once more to each source. A pattern must exclude a database that is locked on purpose.

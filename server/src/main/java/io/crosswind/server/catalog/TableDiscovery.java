@@ -151,7 +151,7 @@ public final class TableDiscovery {
 
   /**
    * Groups tables by name. Where a source has the name in several schemas, the schema that most
-   * sources use gets it, even if the role may not read that table there, and the others become
+   * sources can read gets it, even if the role may not read that table there, and the others become
    * {@code SCHEMA_TABLE}.
    */
   private Map<String, List<SourceTable>> groupTables() {
@@ -162,8 +162,7 @@ public final class TableDiscovery {
                     .filter(table -> !schema.childTables().contains(table.name())))
             .toList();
     Map<TableName, Long> sourceCounts =
-        tables.stream()
-            .collect(Collectors.groupingBy(SourceTable::name, HashMap::new, Collectors.counting()));
+        tables.stream().collect(Collectors.groupingBy(SourceTable::name, Collectors.counting()));
     Comparator<TableName> preference =
         Comparator.<TableName>comparingLong(name -> -sourceCounts.getOrDefault(name, 0L))
             .thenComparing(name -> !name.schema().equals(PUBLIC_SCHEMA));
@@ -171,9 +170,6 @@ public final class TableDiscovery {
         inspections.mapServers(
             inspections.listPrimaries(),
             server -> inspections.inspectServer(server, SchemaReader::listForbiddenTables));
-    forbiddenTables.values().stream()
-        .flatMap(List::stream)
-        .forEach(name -> sourceCounts.computeIfPresent(name, (_, count) -> count + 1));
     Set<String> plainNames =
         tables.stream().map(table -> table.name().name()).collect(Collectors.toSet());
     Set<TableName> takenNames = new HashSet<>();

@@ -237,6 +237,33 @@ class InitAndCheckTest {
   }
 
   @Test
+  void initPrefersTheSchemaThatEveryMatchCanRead() {
+    server.executeScript("postgres", "CREATE ROLE reporter LOGIN");
+    for (int index = 0; index < 2; index++) {
+      server.executeScript("postgres", "CREATE DATABASE stall_" + index);
+      server.executeScript(
+          "stall_" + index,
+          """
+          CREATE TABLE sales AS SELECT %d AS id; CREATE SCHEMA reporting;
+          CREATE VIEW reporting.sales AS TABLE public.sales;
+          GRANT USAGE ON SCHEMA reporting TO reporter; GRANT SELECT ON reporting.sales TO reporter
+          """
+              .formatted(index));
+    }
+    server.executeScript("stall_0", "GRANT SELECT ON public.sales TO reporter");
+
+    runCommand(
+        directory,
+        "init",
+        "stalls=postgresql://reporter@127.0.0.1:%d/stall_*".formatted(server.getPort()));
+
+    assertThat(directory.resolve("crosswind.yaml"))
+        .content()
+        .contains("public_sales")
+        .doesNotContain("reporting_sales");
+  }
+
+  @Test
   void initRecognizesTwoCopiesOfWhichEachHasDrifted() {
     for (int index = 0; index < 2; index++) {
       server.executeScript("postgres", "CREATE DATABASE pair_" + index);
