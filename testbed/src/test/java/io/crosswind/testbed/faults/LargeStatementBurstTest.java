@@ -3,6 +3,7 @@ package io.crosswind.testbed.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
+import io.crosswind.testbed.IntermittentFailure;
 import io.crosswind.testbed.client.HttpQueryClient;
 import io.crosswind.testbed.client.QueryOutcome;
 import io.crosswind.testbed.fleet.ClusterSpec;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeats the burst of {@code journal/bugs/bug-history-130.md} on links of 1 Mbit/s. */
 class LargeStatementBurstTest {
@@ -27,9 +27,7 @@ class LargeStatementBurstTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   @Test
-  @ExpectedToFail(
-      value = "a small log entry waits behind one part of each large statement",
-      withExceptions = AssertionError.class)
+  @IntermittentFailure("a lookup still shares its links and cores with the large statements")
   void largeStatementsDoNotDelayALookup() {
     try (Fleet fleet =
         Fleet.start(

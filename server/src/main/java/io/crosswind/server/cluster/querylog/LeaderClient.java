@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Calls the leader of the query log, and retries across elections. Thread-safe. */
@@ -41,6 +42,10 @@ final class LeaderClient {
   /** With its headers, below the 64 KiB at which a message queues behind result transfers. */
   private static final int MAX_PART_BYTE_COUNT = 60 << 10;
 
+  /** How long an entry of a large statement may take beyond its round trips. */
+  private static final Duration MAX_UPLOAD_DELAY = Duration.ofMillis(250);
+
+  private final UploadWindow uploadWindow = new UploadWindow(TRANSACTION_TIMEOUT);
   private final Exchange exchange;
   private final GossipMembership membership;
   private volatile Set<String> activeVoters = Set.of();
@@ -133,8 +138,15 @@ final class LeaderClient {
   Command.Result commitCommand(
       Command command, Duration callTimeout, Supplier<BooleanSupplier> retryConditions) {
     byte[] bytes = ClusterState.encodeCommand(command);
+    Function<Command, Command.Result> committer =
+        entry -> commitEntry(entry, callTimeout, retryConditions.get());
+    Function<Command, Command.Result> uploader =
+        isLargeSave(command, bytes.length)
+            ? entry ->
+                uploadWindow.commitEntry(computeUploadLatency(), () -> committer.apply(entry))
+            : committer;
     if (bytes.length <= MAX_PART_BYTE_COUNT) {
-      return commitEntry(command, callTimeout, retryConditions.get());
+      return uploader.apply(command);
     }
     if (bytes.length > MAX_COMMAND_BYTE_COUNT) {
       throw new QueryException(
@@ -147,16 +159,32 @@ final class LeaderClient {
     do {
       long uploadId = ThreadLocalRandom.current().nextLong();
       for (int index = 0; index < parts.size(); index++) {
-        commitEntry(
-            new Command.AppendPart(uploadId, index, Bytes.toArray(parts.get(index))),
-            callTimeout,
-            retryConditions.get());
+        var _ =
+            uploader.apply(
+                new Command.AppendPart(uploadId, index, Bytes.toArray(parts.get(index))));
       }
-      result =
-          commitEntry(
-              new Command.ExecuteParts(uploadId, parts.size()), callTimeout, retryConditions.get());
+      result = committer.apply(new Command.ExecuteParts(uploadId, parts.size()));
     } while (result.outcome() == Command.Outcome.PARTS_MISSING);
     return result;
+  }
+
+  /** {@link CommandBatcher} sends a command of over {@code MAX_BATCH_BYTE_COUNT} alone. */
+  private static boolean isLargeSave(Command command, int byteCount) {
+    return byteCount > CommandBatcher.MAX_BATCH_BYTE_COUNT
+        && command instanceof Command.Batch(List<Command> commands)
+        && commands.size() == 1
+        && commands.getFirst() instanceof Command.Save;
+  }
+
+  /** A commit takes a round trip to the leader, and one from there to a follower. */
+  private Duration computeUploadLatency() {
+    return MAX_UPLOAD_DELAY.plusMillis(
+        2L
+            * activeVoters.stream()
+                .filter(membership::isAlive)
+                .mapToInt(membership::getRttMillis)
+                .max()
+                .orElse(0));
   }
 
   private Command.Result commitEntry(
