@@ -1,13 +1,15 @@
-# A source's restore made saved views unavailable
+# A source's restore lifted a guard, and made saved views unavailable
 
 **Found by** an independent test of the operator's tools.
 
-**How it showed.** After `pg_dump | psql` into a new server, views failed with "has renamed table".
+**How it showed.** After `pg_dump | psql` into a new server, views failed with "has renamed table". If the gateway had imported the empty database first, a wildcard grant also covered the renamed copy of a masked table.
 
-**Cause.** The dump creates tables in alphabetical order, so two tables with equal columns exchanged their OIDs, which looks like a swap by renames.
+**Cause.** The dump creates tables in alphabetical order, so they get each other's OIDs, and the record of renames followed those.
 
-**Fix.** Each import records the server's system identifier, and equal tables are not matched by the OIDs of two servers. If the role may not call `pg_control_system`, they still are.
+**Fix.** Each import records the server's system identifier. When it changes, `OidTranslator` moves the record to the tables' names. An OID still counts if it has kept its name, or belongs to a new name with the same columns, because `pg_upgrade` keeps OIDs. Of over 1,000 absent tables, those without renames are forgotten first.
 
-**Cost.** One more round trip for each import. A swap that happens in the same poll interval as a `pg_upgrade` is taken for a restore.
+**Cost.** One more round trip for each import.
 
-**Test.** `RestoredSourceTest`.
+**Open.** If the role may not call `pg_control_system`, OIDs are still compared across servers. A swap of two tables between the last import before a `pg_upgrade` and the first after it is taken for a restore.
+
+**Tests.** `RestoredSourceTest`, and in `RenameHistoryTest` those of a restore to another server, an upgrade and over a thousand tables.

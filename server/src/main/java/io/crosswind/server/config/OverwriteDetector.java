@@ -8,6 +8,9 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Recognizes what scp leaves if it dies midway: it writes whole blocks over the previous text and
  * truncates last, so the file keeps its inode, its size and its end. An edit in place that keeps
- * the length looks the same, and is refused too. Not thread-safe.
+ * the length looks the same, and a running node refuses it too. Not thread-safe.
  */
 public final class OverwriteDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(OverwriteDetector.class);
@@ -29,11 +32,15 @@ public final class OverwriteDetector {
   private static final int BLOCK_BYTE_COUNT = 16_384;
 
   private static final int SUFFIX_LENGTH = 64;
+  private static final int WINDOW_BYTE_COUNT = 256;
 
   /** A file that replaces another can get its inode number, but not its {@code creationTime}. */
   record Extent(long inode, String creationTime, long byteCount, String suffixDigest) {}
 
-  record Reading(int version, Extent extent, String textDigest) {}
+  /** The checksums of one block, and of each of its last two windows. */
+  record Block(int checksum, List<Integer> windowChecksums) {}
+
+  record Reading(int version, Extent extent, String textDigest, List<Block> blocks) {}
 
   /** The last reading that cannot be a mixture. */
   private @Nullable Reading intactReading;
@@ -55,7 +62,7 @@ public final class OverwriteDetector {
             String.valueOf(attributes.get("creationTime")),
             (Long) Objects.requireNonNull(attributes.get("size")),
             computeDigest(text.substring(Math.max(0, text.length() - SUFFIX_LENGTH))));
-    recordReading(new Reading(FORMAT_VERSION, extent, computeDigest(text)));
+    recordReading(new Reading(FORMAT_VERSION, extent, computeDigest(text), computeBlocks(text)));
   }
 
   /**
@@ -64,7 +71,12 @@ public final class OverwriteDetector {
    */
   public void checkFirstText(Path path, Path newStateFile) {
     Reading firstReading = Objects.requireNonNull(intactReading);
-    intactReading = loadReading(newStateFile);
+    Reading storedReading = loadReading(newStateFile);
+    // An edit by hand must not prevent a start.
+    intactReading =
+        storedReading != null && hasSeam(storedReading.blocks(), firstReading.blocks())
+            ? storedReading
+            : null;
     stateFile = newStateFile;
     recordReading(firstReading);
     checkLastText(path);
@@ -97,6 +109,46 @@ public final class OverwriteDetector {
         LOGGER.warn("cannot save {}: {}", stateFile, failure.toString());
       }
     }
+  }
+
+  /**
+   * Returns whether the changes extend to the end of a block, and stop there. An insertion or a
+   * deletion shifts all the copied text that follows it.
+   */
+  private static boolean hasSeam(List<Block> oldBlocks, List<Block> newBlocks) {
+    if (oldBlocks.size() != newBlocks.size()) {
+      return false;
+    }
+    for (int index = newBlocks.size() - 1; index >= 0; index--) {
+      Block block = newBlocks.get(index);
+      if (!block.equals(oldBlocks.get(index))) {
+        return index < newBlocks.size() - 1
+            && Collections.disjoint(
+                block.windowChecksums(), oldBlocks.get(index).windowChecksums());
+      }
+    }
+    return false;
+  }
+
+  private static List<Block> computeBlocks(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    List<Block> blocks = new ArrayList<>();
+    for (int start = 0; start < bytes.length; start += BLOCK_BYTE_COUNT) {
+      int end = start + BLOCK_BYTE_COUNT;
+      blocks.add(
+          new Block(
+              computeChecksum(bytes, start, end),
+              List.of(
+                  computeChecksum(bytes, end - 2 * WINDOW_BYTE_COUNT, end - WINDOW_BYTE_COUNT),
+                  computeChecksum(bytes, end - WINDOW_BYTE_COUNT, end))));
+    }
+    return blocks;
+  }
+
+  /** Ignores the part of the range that is beyond {@code bytes}. */
+  private static int computeChecksum(byte[] bytes, int start, int end) {
+    int offset = Math.min(start, bytes.length);
+    return Hashing.crc32c().hashBytes(bytes, offset, Math.min(end, bytes.length) - offset).asInt();
   }
 
   private static @Nullable Reading loadReading(Path file) {

@@ -15,6 +15,8 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -156,7 +158,9 @@ class ConfigReloaderTest {
   @Test
   void restartsWithNoMixtureThatAnAbortedCopyLeaves(@TempDir Path dataDirectory)
       throws IOException {
-    String oldText = MARKED_TEXT.formatted(TEXT.replace("views:", "#".repeat(16_384) + "\nviews:"));
+    String padding =
+        IntStream.range(0, 2_000).mapToObj("# note %d\n"::formatted).collect(Collectors.joining());
+    String oldText = MARKED_TEXT.formatted(TEXT.replace("views:", padding + "views:"));
     String newText = oldText.replace("86400", "60").replace("'eu'", "'emea'");
     Runnable start = () -> new ConfigReloader(file, "a").checkForAbortedCopy(dataDirectory);
     var reloader = new ConfigReloader(Files.writeString(file, TEXT.replace("86400", "90")), "a");
@@ -171,6 +175,11 @@ class ConfigReloaderTest {
 
     Files.writeString(file, newText);
     start.run();
+    for (String editedText :
+        List.of(newText.replace(": 60", ": 61"), newText.replace("emea", "apac"))) {
+      Files.writeString(file, editedText);
+      start.run();
+    }
     Path copy = Files.writeString(file.resolveSibling("copy"), newText.replace(" 60", " 70"));
     Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
     start.run();

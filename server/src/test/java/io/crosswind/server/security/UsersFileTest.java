@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -372,7 +374,9 @@ class UsersFileTest {
   void restartsWithNoMixtureThatAnAbortedCopyLeaves(@TempDir Path dataDirectory)
       throws IOException {
     Path file = writeUser(new User("ana", false, List.of()));
-    String oldText = Files.readString(file).replace("# END", "#".repeat(16_384) + "\n# END");
+    String padding =
+        IntStream.range(0, 2_000).mapToObj("# note %d\n"::formatted).collect(Collectors.joining());
+    String oldText = Files.readString(file).replace("# END", padding + "# END");
     String newText = oldText.replace("admin: false", "admin: true");
     Supplier<UserDirectory> start = () -> new UserDirectory(file, Set::of, dataDirectory, false);
     Files.writeString(file, oldText);

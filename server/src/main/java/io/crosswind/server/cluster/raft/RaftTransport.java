@@ -182,6 +182,9 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     if (!electionPolicy.canAnswer(request.getServerRequest().getReplyId().toStringUtf8())) {
       throw new IOException("the voter is down");
     }
+    if (!request.getPreVote()) {
+      votes.recordOwnCampaign(request.getCandidateTerm());
+    }
     return RequestVoteReplyProto.parseFrom(
         callPeer(request.getServerRequest(), Procedure.REQUEST_VOTE, request, VOTE_TIMEOUT));
   }

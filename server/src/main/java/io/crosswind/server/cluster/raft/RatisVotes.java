@@ -20,8 +20,23 @@ import org.apache.ratis.util.LifeCycle;
 final class RatisVotes {
   private final ElectionPolicy electionPolicy;
 
+  // Each side writes its term before it reads the other's, so at most one uses a term's vote.
+  private volatile long ownCampaignTerm;
+  private volatile long unlistedCandidateTerm;
+
   RatisVotes(ElectionPolicy electionPolicy) {
     this.electionPolicy = electionPolicy;
+  }
+
+  /**
+   * Precedes each vote request of this node. Throws if its vote of {@code term} may go to an
+   * unlisted candidate, which Ratis cannot distinguish from its vote for itself.
+   */
+  void recordOwnCampaign(long term) throws IOException {
+    ownCampaignTerm = term;
+    if (unlistedCandidateTerm == term) {
+      throw new IOException("this node votes for another in term " + term);
+    }
   }
 
   /**
@@ -46,6 +61,13 @@ final class RatisVotes {
         || (!request.getPreVote()
             && request.getCandidateTerm() <= voter.getInfo().getCurrentTerm())) {
       return voter.getRaftServer().requestVote(request);
+    }
+    if (!request.getPreVote()) {
+      unlistedCandidateTerm = request.getCandidateTerm();
+      // This node may have started its own election since the check of its term.
+      if (ownCampaignTerm == request.getCandidateTerm()) {
+        throw new IOException("this node campaigns in term " + request.getCandidateTerm());
+      }
     }
     RequestVoteRequestProto.Builder ownRequest = request.toBuilder();
     ownRequest.getServerRequestBuilder().setRequestorId(voter.getId().toByteString());

@@ -13,15 +13,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Detects that a voter's files were restored from a backup. A marker file contains its own inode
- * number and creation time, which no copy preserves. A snapshot of the device preserves both, and
- * is not detected. See journal/bugs/bug-restored-voters.md. Not thread-safe.
+ * Detects that a voter's files were restored from a backup. A marker file contains its own creation
+ * time, which no copy preserves. A snapshot of the device or a rename does, and is not detected.
+ * See journal/bugs/bug-restored-voters.md. Not thread-safe.
  */
 final class RestoreDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(RestoreDetector.class);
 
   /**
-   * A restore in place keeps the inode, so it is detected only if the marker was since replaced.
+   * A restore in place keeps the creation time, so it is detected only if the marker was since
+   * replaced.
    */
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
 
@@ -71,9 +72,9 @@ final class RestoreDetector {
     }
   }
 
-  /** Omits the device number, which can change at a reboot. */
+  /** Omits the device and inode numbers, which can change at a remount. */
   private String formatMarker(Path file) throws IOException {
-    return header + Files.getAttribute(file, "unix:ino") + " " + readCreationTime(file) + "\n";
+    return header + readCreationTime(file) + "\n";
   }
 
   private static FileTime readCreationTime(Path file) throws IOException {
