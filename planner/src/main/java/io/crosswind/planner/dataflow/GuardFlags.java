@@ -17,7 +17,7 @@ import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableMapping;
 import io.crosswind.planner.schema.TableName;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -30,33 +30,24 @@ import java.util.stream.Stream;
  */
 public final class GuardFlags {
   private final Catalog catalog;
+  private final Set<TableName> restrictedTables;
 
   /** The number of each table's first partition; the others follow. */
   private final Map<TableName, Integer> firstNumbers = new HashMap<>();
 
   private int errorCount;
 
-  /**
-   * Throws SQLSTATE 42703 if {@code query} reads a column that a partition below a barrier has
-   * lost. The source would raise that error only if some row, hidden or not, matches.
-   *
-   * @param analyzed {@code query} before any rule
-   */
-  public GuardFlags(Relation analyzed, Relation query, Catalog originalCatalog) {
-    Set<TableName> restrictedTables = listRestrictedTables(analyzed);
+  /** {@code analyzed} is a query before any rule. */
+  public GuardFlags(Relation analyzed, Catalog originalCatalog) {
+    restrictedTables = listRestrictedTables(analyzed);
     Map<TableName, LogicalTable> flaggedTables = new HashMap<>();
-    for (Scan scan : Relations.listScans(query)) {
-      if (restrictedTables.contains(scan.table())) {
-        LogicalTable table = requireNonNull(originalCatalog.tables().get(scan.table()));
-        scan.partitionIndexes()
-            .forEach(index -> checkLostColumns(scan, table.partitions().get(index).table()));
-        if (!firstNumbers.containsKey(scan.table())
-            && table.partitions().stream()
-                .anyMatch(each -> each.table().mapping().guard() != null)) {
-          firstNumbers.put(scan.table(), errorCount + 1);
-          flaggedTables.put(scan.table(), table.withGuardFlag(errorCount + 1));
-          errorCount += table.partitions().size();
-        }
+    for (TableName name : restrictedTables) {
+      LogicalTable table = originalCatalog.tables().get(name);
+      if (table != null
+          && table.partitions().stream().anyMatch(each -> each.table().mapping().guard() != null)) {
+        firstNumbers.put(name, errorCount + 1);
+        flaggedTables.put(name, table.withGuardFlag(errorCount + 1));
+        errorCount += table.partitions().size();
       }
     }
     if (flaggedTables.isEmpty()) {
@@ -70,7 +61,7 @@ public final class GuardFlags {
   /** Returns the tables below an {@code OFFSET} without a count, other than a WITH query's own. */
   public static Set<TableName> listRestrictedTables(Relation analyzed) {
     Set<Relation> withBarriers = Sets.newIdentityHashSet();
-    Set<TableName> tables = new HashSet<>();
+    Set<TableName> tables = new LinkedHashSet<>();
     Relations.visit(
         analyzed,
         operator -> {
@@ -90,6 +81,20 @@ public final class GuardFlags {
   /** Returns the catalog in which those tables have {@link TableMapping#GUARD_FLAG}. */
   public Catalog getCatalog() {
     return catalog;
+  }
+
+  /**
+   * Throws SQLSTATE 42703 if the normalized {@code query} reads a column that a partition below a
+   * barrier has lost. The source would raise that error only if some row, hidden or not, matches.
+   */
+  public void checkLostColumns(Relation query) {
+    for (Scan scan : Relations.listScans(query)) {
+      if (restrictedTables.contains(scan.table())) {
+        LogicalTable table = requireNonNull(catalog.tables().get(scan.table()));
+        scan.partitionIndexes()
+            .forEach(index -> checkPartitionColumns(scan, table.partitions().get(index).table()));
+      }
+    }
   }
 
   int getErrorCount() {
@@ -123,7 +128,7 @@ public final class GuardFlags {
         Stream.concat(scan.columns().stream(), Stream.of(flag)).toList());
   }
 
-  private static void checkLostColumns(Scan scan, SourceTable table) {
+  private static void checkPartitionColumns(Scan scan, SourceTable table) {
     for (String name : scan.columnNames()) {
       TableMapping.Origin origin = table.mapping().origins().get(name);
       if (origin != null && origin.lossMessage() != null) {

@@ -69,6 +69,8 @@ final class ScanLocations {
     for (Partition partition : table.partitions()) {
       if (form == null
           || partition.values().isEmpty()
+          // A row outside the values raises its error only if it reaches the result.
+          || partition.table().mapping().hasGuardFlag()
           || !partition.values().stream()
               .allMatch(value -> form.matcher(value).matches() && seenValues.add(value))) {
         return Map.of();

@@ -76,9 +76,10 @@ public final class LogicalQuery implements Capabilities {
     allocator =
         original == null ? new VariableAllocator(input.nextVariableId()) : original.allocator;
     if (original == null) {
-      Relation unchecked = Normalizer.normalize(input, allocator);
-      var guards = new GuardFlags(input.relation(), unchecked, input.catalog());
+      var guards = new GuardFlags(input.relation(), input.catalog());
       request = input.withCatalog(guards.getCatalog());
+      Relation unchecked = Normalizer.normalize(request, allocator);
+      guards.checkLostColumns(unchecked);
       SourceClock.checkSources(request.relation(), unchecked, request.catalog());
       Locator uncheckedLocator = createLocator(unchecked, this::isPushdownEnabled);
       deferringTables =

@@ -84,7 +84,8 @@ public record LogicalTable(
     return new LogicalTable(
         name,
         Stream.concat(columns.stream(), Stream.of(TableMapping.GUARD_FLAG)).toList(),
-        primaryKey,
+        // Without the guards' errors, two partitions may have the same key.
+        partitions.size() == 1 ? primaryKey : List.of(),
         partitionColumn,
         List.copyOf(flagged),
         copies);

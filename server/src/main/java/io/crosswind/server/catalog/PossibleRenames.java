@@ -1,5 +1,6 @@
 package io.crosswind.server.catalog;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
@@ -259,8 +260,8 @@ final class PossibleRenames {
    * A renamed column keeps its position or its type. If its name has not moved, it is beside the
    * new column of that name.
    *
-   * @param canMoveColumns whether DDL can move a column, so that any added one may be the former
-   *     owner of a name that is still in its position
+   * @param canMoveColumns whether DDL can move a column, so that an added one whose name contains
+   *     another's may be its former owner, wherever it is
    */
   static List<ColumnRename> inferRenames(
       List<Column> previousColumns, List<Column> columns, boolean canMoveColumns) {
@@ -276,7 +277,10 @@ final class PossibleRenames {
       boolean isAdded = !previousNames.contains(column.name());
       for (int formerIndex = 0; formerIndex < previousColumns.size(); formerIndex++) {
         Column former = previousColumns.get(formerIndex);
-        if (canMoveColumns && isAdded && getTypeCategory(former).equals(getTypeCategory(column))) {
+        if (canMoveColumns
+            && isAdded
+            && containsName(column, former)
+            && getTypeCategory(former).equals(getTypeCategory(column))) {
           renames.add(new ColumnRename(former.name(), column.name()));
           continue;
         }
@@ -299,26 +303,36 @@ final class PossibleRenames {
 
   /**
    * Returns the names that have left their columns: those that are missing, and those whose
-   * position a column of the same type has taken. An appended column takes no position.
+   * position an added column of the same type has taken. That is an ordinary {@code ADD COLUMN ...
+   * AFTER} if the name follows directly, unless it is the last one or part of the added name.
    */
   static List<String> inferReleasedNames(List<Column> previousColumns, List<Column> columns) {
     List<String> previousNames = listNames(previousColumns);
     List<String> names = listNames(columns);
     List<String> previousOrder = previousNames.stream().filter(names::contains).toList();
+    List<String> order = names.stream().filter(previousNames::contains).toList();
     Set<String> releasedNames = new LinkedHashSet<>(previousNames);
     names.forEach(releasedNames::remove);
     // The number of remaining names before the column.
     int keptCount = 0;
     for (Column column : columns) {
-      if (keptCount < previousOrder.size()) {
+      if (keptCount < previousOrder.size() && !previousNames.contains(column.name())) {
         Column former = previousColumns.get(previousNames.indexOf(previousOrder.get(keptCount)));
-        if (!former.name().equals(column.name()) && former.type().equals(column.type())) {
+        boolean hasMoved = !order.get(keptCount).equals(former.name());
+        if (former.type().equals(column.type())
+            && (hasMoved
+                || names.getLast().equals(former.name())
+                || containsName(column, former))) {
           releasedNames.add(former.name());
         }
       }
       keptCount += previousNames.contains(column.name()) ? 1 : 0;
     }
     return List.copyOf(releasedNames);
+  }
+
+  private static boolean containsName(Column column, Column other) {
+    return Ascii.toLowerCase(column.name()).contains(Ascii.toLowerCase(other.name()));
   }
 
   /** A rename may also convert the column to another type of its category. */

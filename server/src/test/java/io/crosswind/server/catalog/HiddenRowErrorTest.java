@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A partition's errors do not depend on the rows that a barrier hides. Row 3 belongs to {@code
@@ -50,9 +51,10 @@ class HiddenRowErrorTest {
             limits: {max_queue_ms: 600000}
             tables:
               - {name: sales, trust_values: true, partition_column: branch, partitions: [{source: a, values: [1]}, {source: b, values: [2]}]}
+              - {name: rates, source: a, table: sales, columns: {rate: "1 / (3 - id)"}}
               - {name: notes, partitions: [{source: a}, {source: b}]}
             """);
-    List.of("sales", "notes", "b.logins").forEach(node::awaitTable);
+    List.of("sales", "rates", "notes", "b.logins").forEach(node::awaitTable);
   }
 
   @AfterAll
@@ -93,10 +95,30 @@ class HiddenRowErrorTest {
     for (String view :
         List.of(
             "SELECT * FROM sales s WHERE EXISTS (SELECT FROM sales t WHERE t.id = s.id AND t.owner = 'ana')",
-            "WITH w AS MATERIALIZED (TABLE sales) SELECT w.* FROM w JOIN w x USING (id) WHERE x.owner = 'ana'")) {
-      assertThat(node.query("SELECT id FROM (%s OFFSET 0) v WHERE id = 3".formatted(view)))
-          .isEmpty();
+            "WITH w AS MATERIALIZED (TABLE sales) SELECT w.* FROM w JOIN w x USING (id) WHERE x.owner = 'ana'",
+            "WITH w AS (SELECT DISTINCT * FROM sales) SELECT w.* FROM w JOIN w x USING (id) WHERE x.owner = 'ana'")) {
+      // As in a granted view, the WITH clause is below the OFFSET.
+      String sql =
+          "SELECT id FROM (SELECT * FROM (%s) barrier OFFSET 0) v WHERE id = 3".formatted(view);
+      for (int seed = 0; seed < 3 * PLAN_COUNT; seed++) {
+        assertThat(node.query(sql, seed)).as(sql).isEmpty();
+      }
     }
+  }
+
+  @Test
+  void groupingAndJoinDoNotTrustThePartitionsValues() {
+    String rows = "(SELECT * FROM sales OFFSET 0)";
+    assertThat(
+            node.query(
+                "SELECT max(n) FROM (SELECT branch, count(*) AS n FROM %s s GROUP BY 1) g"
+                    .formatted(rows)))
+        .isEqualTo("3");
+    assertThat(
+            node.query(
+                "SELECT id FROM %1$s s WHERE id = 2 AND EXISTS (SELECT FROM %1$s t WHERE t.branch = s.branch AND t.id = 3)"
+                    .formatted(rows)))
+        .matches("(?s)2|23514 .*");
   }
 
   @Test
@@ -113,6 +135,17 @@ class HiddenRowErrorTest {
             node.query(
                 "EXPLAIN SELECT owner, sum(id) FROM (SELECT * FROM sales WHERE owner = 'ana' OFFSET 0) v GROUP BY 1"))
         .containsPattern("sum\\(.*max\\(.*\"guard#\".*GROUP BY");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the source evaluates the mapped expression before a node filters",
+      withExceptions = AssertionError.class)
+  void mappedExpressionDoesNotFailForAHiddenRow() {
+    assertThat(
+            node.query(
+                "SELECT rate FROM (SELECT * FROM rates WHERE owner || id > (SELECT login FROM b.logins WHERE login = 'bob' AND id < 3) OFFSET 0) v WHERE id = 3"))
+        .isEmpty();
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RenameHistoryTest {
   private static final TableName ORDERS = new TableName("public", "orders");
@@ -146,6 +147,30 @@ class RenameHistoryTest {
   }
 
   @Test
+  void infersARenameThatMovesAColumnAndExtendsItsName() {
+    assertThat(
+            PossibleRenames.inferRenames(
+                createColumns("id card note"),
+                createColumns("id card note old_card"),
+                /* canMoveColumns= */ true))
+        .contains(new SourceSchema.ColumnRename("card", "old_card"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the definitions equal those before and after an ADD COLUMN ... AFTER",
+      withExceptions = AssertionError.class)
+  void infersThatANameHasPassedToTheFollowingColumn() {
+    assertThat(
+            PossibleRenames.inferReleasedNames(
+                createColumns("id amount note"), createColumns("id net amount note")))
+        .contains("amount");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the definitions equal those before and after an ADD COLUMN",
+      withExceptions = AssertionError.class)
   void infersARenameThatMovesAColumnAndRefillsItsPosition() {
     assertThat(
             PossibleRenames.inferRenames(
@@ -159,7 +184,10 @@ class RenameHistoryTest {
   @CsvSource({
     "id card note, id note, card",
     "id card note, id old note, card",
-    "id card note, id old card note, card",
+    "id card note, id old_card card note, card",
+    "id card, id old card, card",
+    "id card note, id added card note, ''",
+    "id card note, id note card, ''",
     "id card note, id old note card, card",
     "id card note, id card note added, ''"
   })

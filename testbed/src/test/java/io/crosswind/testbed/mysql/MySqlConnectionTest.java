@@ -32,6 +32,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A gateway's connections under errors, wide rows and changes of the server. The last tests replace
@@ -221,6 +222,24 @@ class MySqlConnectionTest {
     assumeTrue(getProduct() == MySqlProduct.MYSQL);
     current.crash();
     current.start();
+    assertPrivilegeIsRequested();
+  }
+
+  @Test
+  @Order(9)
+  @ExpectedToFail(
+      value = "without the privilege, such a replica shows the status of a primary",
+      withExceptions = AssertionError.class)
+  void refusesAWritableMySqlReplicaWhoseApplierHasNotStarted() {
+    assumeTrue(getProduct() == MySqlProduct.MYSQL);
+    current.executeSql("SET PERSIST_ONLY skip_replica_start = ON");
+    current.crash();
+    current.start();
+    // The first refusals may be those of the previous run.
+    int connectionCount = relay.getConnectionCount();
+    waitUntil(() ->
+        executeQuery(ROLE_SQL).equals("current")
+            || relay.getConnectionCount() > connectionCount + 5);
     assertPrivilegeIsRequested();
   }
 

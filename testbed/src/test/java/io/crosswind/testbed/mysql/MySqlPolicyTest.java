@@ -117,9 +117,9 @@ class MySqlPolicyTest {
 
   @Test
   void addedColumnNeedsNoMask() {
-    server.executeSql("ALTER TABLE keycodes ADD note INT DEFAULT 7");
+    server.executeSql("ALTER TABLE keycodes ADD note TEXT DEFAULT 'new'");
 
-    assertThat(waitForImport("SELECT number, note FROM keycodes")).isEqualTo("x|7");
+    assertThat(waitForImport("SELECT number, note FROM keycodes")).isEqualTo("x|new");
   }
 
   @Test

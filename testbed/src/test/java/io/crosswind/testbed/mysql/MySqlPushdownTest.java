@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What a source evaluates depends neither on its indexes and optimizer, nor on the rows that a
@@ -396,6 +397,16 @@ class MySqlPushdownTest {
       })
   void failsIfAConditionComputesWithAVisibleImpossibleDate(String sql) {
     assertThat(fixture.executeQuery(sql)).startsWith("22008");
+  }
+
+  @Test
+  @ExpectedToFail(value = "no error flag passes EXCEPT", withExceptions = AssertionError.class)
+  void raisesNoErrorForAHiddenRowBelowExcept() {
+    assertThat(
+            fixture.executeQuery(
+                "SELECT id FROM (SELECT s.* FROM (SELECT id, branch, hired FROM my.staff EXCEPT SELECT 0, branch, since FROM pg.managers) s"
+                    + " JOIN pg.managers m ON m.branch = lower(s.branch) AND login = 'ana' OFFSET 0) v WHERE id = 4"))
+        .isEmpty();
   }
 
   @Test

@@ -415,6 +415,26 @@ class MySqlSourceTest {
   }
 
   @Test
+  void advisesOnlyAConstraintThatProvesAGroupMembersValues(@TempDir Path directory)
+      throws IOException {
+    Files.writeString(directory.resolve("password"), "reader\n");
+    Files.writeString(
+        directory.resolve("crosswind.yaml"),
+        """
+        nodes: [{id: n1, region: eu, host: 127.0.0.1}]
+        source_groups: [{name: branches, region: eu, password_file: password}]
+        sources: [{name: my, group: branches, url: "%s"}]
+        tables: [{name: trusted, group: branches, partition_column: region}]
+        """
+            .formatted(fixture.server.getReaderUrl()));
+    assertThat(runLauncher(directory, "check", "--config", "crosswind.yaml"))
+        .contains(
+            getProduct() == MySqlProduct.MYSQL
+                ? "CAST(`region` AS BINARY) IN ('...')"
+                : "No constraint can prove these values");
+  }
+
+  @Test
   void initializesAndChecksAConfiguration(@TempDir Path directory) throws IOException {
     Files.writeString(directory.resolve("password"), "reader\n");
     String url = fixture.server.getReaderUrl().replace("?sslmode=disable", "");

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a node sends to a mock server, which no real server would ask for. */
 @Timeout(60)
@@ -57,7 +58,22 @@ class MySqlConnectorTest {
         "mysql_native_password", directory, "&sslrootcert=" + directory.resolve("root.crt"));
   }
 
+  /** A server counts a handshake without a login request toward {@code max_connect_errors}. */
+  @Test
+  @ExpectedToFail(
+      value = "the driver abandons the handshake after it has rejected the certificate",
+      withExceptions = AssertionError.class)
+  void completesTheHandshakeWithoutItsPasswordAfterAnUntrustedCertificate(@TempDir Path directory)
+      throws Exception {
+    assertThat(readLoginRequest("mysql_native_password", directory, "")).contains("crosswind-ping");
+  }
+
   private void assertNoLogin(String plugin, Path directory, String urlSuffix) throws Exception {
+    assertThat(readLoginRequest(plugin, directory, urlSuffix)).isEmpty();
+  }
+
+  private String readLoginRequest(String plugin, Path directory, String urlSuffix)
+      throws Exception {
     SSLContext context = createSelfSignedContext(directory.resolve("keys.p12"));
     Future<String> loginRequest =
         startServer(() -> {
@@ -73,7 +89,7 @@ class MySqlConnectorTest {
         });
     assertThatThrownBy(() -> openConnection("verify-full" + urlSuffix))
         .isInstanceOf(QueryException.class);
-    assertThat(loginRequest.get()).isEmpty();
+    return loginRequest.get();
   }
 
   @Test
