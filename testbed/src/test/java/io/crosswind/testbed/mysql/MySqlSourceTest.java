@@ -421,7 +421,7 @@ class MySqlSourceTest {
     Files.writeString(
         directory.resolve("crosswind.yaml"),
         """
-        nodes: [{id: n1, region: eu, host: 127.0.0.1}]
+        nodes: [{id: n1, region: eu, host: 127.0.0.1, sql_port: 5439, http_port: 8439, cluster_port: 9439}]
         source_groups: [{name: branches, region: eu, password_file: password}]
         sources: [{name: my, group: branches, url: "%s"}]
         tables: [{name: trusted, group: branches, partition_column: region}]
