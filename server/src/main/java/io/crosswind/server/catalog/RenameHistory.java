@@ -89,15 +89,35 @@ final class RenameHistory {
                 return mergeRenames(
                     id, mayBeRenamed ? List.of(namesake, previousId) : List.of(namesake));
               }
-              return previousId == null
-                  ? id
-                  : recordRenames(
-                      previousId,
-                      mapColumns(previousId, previousTables),
-                      id,
-                      mapColumns(id, tables));
+              TableOid recorded =
+                  previousId == null
+                      ? id
+                      : recordRenames(
+                          previousId,
+                          mapColumns(previousId, previousTables),
+                          id,
+                          mapColumns(id, tables));
+              return namesake == null || namesake.oid() == id.oid()
+                  ? recorded
+                  : inheritRenames(
+                      recorded, columnNames, namesake, listColumnNames(namesake, previousTables));
             })
             .toList());
+  }
+
+  /**
+   * A rebuild or a move to another server may also change a table's columns. A table that lacks
+   * half of its namesake's columns is unrelated, and has had none of its names.
+   */
+  private static TableOid inheritRenames(
+      TableOid current, List<String> columnNames, TableOid namesake, List<String> namesakeColumns) {
+    boolean isRelated =
+        2 * namesakeColumns.stream().filter(columnNames::contains).count() > namesakeColumns.size();
+    return mergeRenames(
+        current,
+        List.of(
+            current,
+            isRelated ? namesake : namesake.withRenames(List.of(), namesake.columnRenames())));
   }
 
   /** Returns {@code current} with the history of each table that it may have been. */

@@ -85,6 +85,18 @@ class ReusedNameTest {
     assertThat(node.query("TABLE copied")).isEqualTo("100");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a view identifies a renamed table by its current OID",
+      withExceptions = AssertionError.class)
+  void viewSurvivesARestoreOfARenamedTable() throws SQLException {
+    migrateSource("CREATE TABLE restored AS SELECT 100 AS amount");
+    migrateSource("ALTER TABLE restored RENAME TO archive; CREATE TABLE restored AS TABLE archive");
+    saveView("restored");
+    migrateSource("DROP TABLE archive; CREATE TABLE archive AS TABLE restored");
+    assertThat(node.query("TABLE restored")).isEqualTo("100");
+  }
+
   private static void createTableAndView(String table) throws SQLException {
     migrateSource("CREATE TABLE %s AS SELECT 119 AS gross, 100 AS amount".formatted(table));
     saveView(table);

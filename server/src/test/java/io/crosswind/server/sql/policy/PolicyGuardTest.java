@@ -418,6 +418,37 @@ class PolicyGuardTest {
   }
 
   @Test
+  void renamesOutliveARebuildThatAddsAColumn() throws IOException {
+    Consumer<String> executor = sql -> cluster.getSource().executeScript("sales", sql);
+    executor.accept("CREATE TABLE passes AS SELECT 'secret' AS number");
+    try {
+      updateConfig(text ->
+          text.replace(
+              CLAIMS_POLICY,
+              CLAIMS_POLICY + "  - {table: passes, group: eu, masks: {number: NULL}}\n"));
+      waitUntil(() -> runQuery("ana", "TABLE passes").equals("null"));
+      executor.accept(
+          "ALTER TABLE passes RENAME TO old_passes; CREATE TABLE passes AS TABLE old_passes");
+      waitUntil(() -> runQuery("root", "TABLE passes").equals("secret"));
+      executor.accept(
+          "ALTER TABLE passes RENAME number TO old_number; ALTER TABLE passes ADD number text");
+      waitUntil(() -> runQuery("root", "SELECT old_number FROM passes").equals("secret"));
+
+      for (String table : List.of("passes", "old_passes")) {
+        executor.accept(
+            "CREATE TABLE next AS SELECT *, 0 AS added FROM %1$s; DROP TABLE %1$s; ALTER TABLE next RENAME TO %1$s"
+                .formatted(table));
+      }
+      waitUntil(() -> runQuery("root", "SELECT added FROM old_passes").equals("0"));
+
+      assertThat(runQuery("ana", "SELECT old_number FROM passes")).startsWith("error 55000");
+      assertThat(runQuery("ana", "TABLE old_passes")).startsWith("error 42501");
+    } finally {
+      updateConfig(text -> text);
+    }
+  }
+
+  @Test
   void savedViewNeverReadsAnotherColumnOfTheSameName() throws SQLException {
     cluster.getSource().executeScript("sales", "CREATE TABLE prices AS SELECT 100 AS amount");
     waitUntil(() -> runQuery("root", "TABLE sales.prices").equals("100"));
