@@ -2,6 +2,7 @@ package io.crosswind.server.cli;
 
 import io.crosswind.server.config.ConfigException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -11,7 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** Keeps a second process, and any other node, from using a node's data directory. */
-final class DataDirectoryLock {
+final class DataDirectoryLock implements AutoCloseable {
   private static final int MAX_NODE_ID_BYTE_COUNT = 256;
 
   /**
@@ -20,10 +21,18 @@ final class DataDirectoryLock {
    */
   private static final String VERSION_SUFFIX = "/Crosswind-0.5.0-or-later";
 
-  private DataDirectoryLock() {}
+  private final FileChannel file;
+  private final String nodeId;
+  private final boolean wasMarked;
 
-  /** Returns a channel that holds the lock until it is closed or the process ends. */
-  static FileChannel acquireLock(Path directory, String nodeId) throws IOException {
+  private DataDirectoryLock(FileChannel file, String nodeId, boolean wasMarked) {
+    this.file = file;
+    this.nodeId = nodeId;
+    this.wasMarked = wasMarked;
+  }
+
+  /** The lock is held until it is closed or the process ends. */
+  static DataDirectoryLock acquireLock(Path directory, String nodeId) throws IOException {
     // The directory holds users' SQL and results, which other local accounts must not read.
     var ownerOnly =
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
@@ -46,14 +55,28 @@ final class DataDirectoryLock {
         throw new ConfigException(
             "--data-dir %s belongs to node %s, not to node %s".formatted(directory, owner, nodeId));
       }
-      if (!content.contains(VERSION_SUFFIX)) {
-        file.truncate(file.write(StandardCharsets.UTF_8.encode(nodeId + VERSION_SUFFIX + "\n"), 0));
-        file.force(true);
-      }
-      return file;
+      return new DataDirectoryLock(file, nodeId, content.contains(VERSION_SUFFIX));
     } catch (IOException | RuntimeException failure) {
       file.close();
       throw failure;
     }
+  }
+
+  /** Records the owner, and makes releases up to 0.4.0 refuse the directory. */
+  void markDirectory() {
+    if (wasMarked) {
+      return;
+    }
+    try {
+      file.truncate(file.write(StandardCharsets.UTF_8.encode(nodeId + VERSION_SUFFIX + "\n"), 0));
+      file.force(true);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
   }
 }

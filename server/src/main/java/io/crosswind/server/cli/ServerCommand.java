@@ -46,9 +46,11 @@ final class ServerCommand implements Callable<Integer> {
       // The node has had a users file, so this file may be cut before its security section.
       ConfigFile.readFile(configOption.file).checkSecuredStart();
     }
-    try (var _ = DataDirectoryLock.acquireLock(dataDirectory, nodeId)) {
+    try (var lock = DataDirectoryLock.acquireLock(dataDirectory, nodeId)) {
       reloader.checkForAbortedCopy(dataDirectory);
-      Node node = Node.start(reloader.getConfig(), nodeId, dataDirectory.toAbsolutePath());
+      Node node =
+          Node.start(
+              reloader.getConfig(), nodeId, dataDirectory.toAbsolutePath(), lock::markDirectory);
       PeriodicTask reloading =
           new PeriodicTask(
               "config-reload",

@@ -1,5 +1,7 @@
 package io.crosswind.server.history;
 
+import com.google.common.annotations.VisibleForTesting;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crosswind.planner.error.QueryError;
 import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
@@ -10,6 +12,7 @@ import io.crosswind.server.concurrent.PeriodicTask;
 import io.crosswind.server.concurrent.Timeouts;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.exchange.Exchange;
+import io.crosswind.server.history.HistoryReplicator.CopyResult;
 import io.crosswind.server.local.LocalDatabase;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,11 +37,12 @@ import org.jspecify.annotations.Nullable;
 public final class QueryHistory implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofMinutes(1);
   private static final Duration UPDATE_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration FIRST_COPY_RETRY_DELAY = Duration.ofMillis(200);
+  private static final Duration COPY_RETRY_DELAY = Duration.ofMillis(200);
 
   /** A first copy that finds nothing to copy takes less, so health checks need not fail for it. */
   private static final Duration FIRST_COPY_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final CopyResult INCOMPLETE = new CopyResult(false, false);
   private static final String IO_ERROR = "58030";
   private static final long RETRY_AFTER_MILLIS = 5_000;
 
@@ -64,7 +68,7 @@ public final class QueryHistory implements AutoCloseable {
   private volatile boolean hasRecordingFailed;
 
   /** Completes after an update that has not started yet; null while no query waits for one. */
-  private @Nullable CompletableFuture<Boolean> nextUpdate;
+  private @Nullable CompletableFuture<CopyResult> nextUpdate;
 
   private volatile boolean isStarted;
 
@@ -94,7 +98,7 @@ public final class QueryHistory implements AutoCloseable {
     firstCopying =
         new PeriodicTask(
             "history-first-copy",
-            FIRST_COPY_RETRY_DELAY,
+            COPY_RETRY_DELAY,
             Duration.ofDays(1),
             () -> !firstCopy.isDone(),
             this::tryFirstCopy);
@@ -113,18 +117,25 @@ public final class QueryHistory implements AutoCloseable {
   }
 
   /**
-   * Blocks until {@link HistoryTables} have each query that the log's leader knows as finished, and
-   * returns the time before which entries have expired. Throws SQLSTATE 57P03 if they may lack one.
+   * Blocks until {@link HistoryTables} have each query that the log's leader knows as finished and
+   * each entry of a live node, and returns the time before which entries have expired. Throws
+   * SQLSTATE 57P03 if they may lack one.
    */
   public Instant awaitCurrentTables() {
-    CompletableFuture<Boolean> update = requestUpdate();
-    updates.endIdleWait();
-    if (!new CancellationToken()
-        .await(Timeouts.completeOnTimeout(update.copy(), false, UPDATE_TIMEOUT))) {
+    long deadlineNanos = System.nanoTime() + UPDATE_TIMEOUT.toNanos();
+    CopyResult result = awaitUpdate(deadlineNanos);
+    // A node that has just failed counts as live until the failure detector suspects it.
+    while (result.hasLeaderEntries()
+        && !result.hasAllEntries()
+        && deadlineNanos - System.nanoTime() > COPY_RETRY_DELAY.toNanos()) {
+      Uninterruptibles.sleepUninterruptibly(COPY_RETRY_DELAY);
+      result = awaitUpdate(deadlineNanos);
+    }
+    if (!result.hasAllEntries()) {
       throw new QueryException(
           QueryError.ofRefusal(
               SqlState.CANNOT_CONNECT_NOW,
-              "this node's copy of the query history is incomplete: it is still being loaded, or the query log's leader does not answer",
+              "this node's copy of the query history is incomplete: it is still being loaded, or the query log's leader or another live node does not answer",
               RETRY_AFTER_MILLIS));
     }
     return store.computeExpiryTime();
@@ -146,6 +157,12 @@ public final class QueryHistory implements AutoCloseable {
     }
   }
 
+  /** While a thread holds this monitor, the node answers no call for its entries. */
+  @VisibleForTesting
+  public Object getStoreLock() {
+    return store;
+  }
+
   /** The query log's last snapshot, which follows this, still records the buffered queries. */
   @Override
   public void close() {
@@ -155,7 +172,15 @@ public final class QueryHistory implements AutoCloseable {
     updates.close();
   }
 
-  private synchronized CompletableFuture<Boolean> requestUpdate() {
+  private CopyResult awaitUpdate(long deadlineNanos) {
+    CompletableFuture<CopyResult> update = requestUpdate();
+    updates.endIdleWait();
+    Duration timeout = Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
+    return new CancellationToken()
+        .await(Timeouts.completeOnTimeout(update.copy(), INCOMPLETE, timeout));
+  }
+
+  private synchronized CompletableFuture<CopyResult> requestUpdate() {
     if (nextUpdate == null) {
       nextUpdate = new CompletableFuture<>();
     }
@@ -166,14 +191,14 @@ public final class QueryHistory implements AutoCloseable {
     return nextUpdate != null;
   }
 
-  private synchronized Optional<CompletableFuture<Boolean>> takeWaiter() {
-    Optional<CompletableFuture<Boolean>> waiter = Optional.ofNullable(nextUpdate);
+  private synchronized Optional<CompletableFuture<CopyResult>> takeWaiter() {
+    Optional<CompletableFuture<CopyResult>> waiter = Optional.ofNullable(nextUpdate);
     nextUpdate = null;
     return waiter;
   }
 
   private void runUpdate() {
-    Optional<CompletableFuture<Boolean>> waiter = takeWaiter();
+    Optional<CompletableFuture<CopyResult>> waiter = takeWaiter();
     if (!isStarted && waiter.isEmpty()) {
       // The first run precedes the start of the exchange and of the private PostgreSQL.
       isStarted = true;
@@ -181,18 +206,18 @@ public final class QueryHistory implements AutoCloseable {
     }
     try {
       recordOrThrow();
-      boolean isComplete = updateTables(waiter.isPresent());
-      waiter.ifPresent(update -> update.complete(isComplete));
+      CopyResult result = updateTables(waiter.isPresent());
+      waiter.ifPresent(update -> update.complete(result));
     } catch (RuntimeException failure) {
       waiter.ifPresent(update -> update.completeExceptionally(failure));
       throw failure;
     }
   }
 
-  private boolean updateTables(boolean isCurrent) {
-    boolean hasLeaderEntries = copyMissingBlocks(isCurrent).hasLeaderEntries();
+  private CopyResult updateTables(boolean isCurrent) {
+    CopyResult result = copyMissingBlocks(isCurrent);
     // A block that turns out to be damaged is copied by the next update.
-    return tables.updateTables() && hasLeaderEntries;
+    return tables.updateTables() ? result : INCOMPLETE;
   }
 
   /** A voter waits for its log, because it never applies the entries that a snapshot replaces. */
@@ -214,7 +239,7 @@ public final class QueryHistory implements AutoCloseable {
     firstCopying.endIdleWait();
   }
 
-  private HistoryReplicator.CopyResult copyMissingBlocks(boolean isCurrent) {
+  private CopyResult copyMissingBlocks(boolean isCurrent) {
     synchronized (copyLock) {
       try {
         return replicator.copyMissingBlocks(isCurrent);

@@ -71,6 +71,7 @@ public final class Node implements AutoCloseable {
   private final LocalDatabase localDatabase;
   private final SpoolFactory spoolFactory;
   private final Worker worker;
+  private final QueryHistory history;
   private final Coordinator coordinator;
   private final ClientInterfaces clients;
 
@@ -80,10 +81,16 @@ public final class Node implements AutoCloseable {
   }
 
   @VisibleForTesting
-  Node(ClusterConfig initialConfig, String nodeId, Path dataDirectory, FreeSpaceReader freeSpace)
+  Node(
+      ClusterConfig initialConfig,
+      String nodeId,
+      Path dataDirectory,
+      FreeSpaceReader freeSpace,
+      Runnable directoryMarker)
       throws IOException {
     CarrierMonitor.startMonitor();
     config = initialConfig;
+    SqlServices.checkSecurityFiles(initialConfig);
 
     NodeConfig nodeConfig = initialConfig.getNode(nodeId);
     var scratchLimit = new ScratchLimit(freeSpace);
@@ -107,6 +114,8 @@ public final class Node implements AutoCloseable {
     closer.register(localDatabase::close);
     exchange = new TcpExchange(initialConfig, nodeId);
     closer.register(exchange::close);
+    // The files that the configuration names have been loaded, and nothing durable has changed yet.
+    directoryMarker.run();
     cluster = new Cluster(initialConfig, nodeId, dataDirectory, exchange);
     closer.register(cluster::close);
     Membership membership = cluster.getMembership();
@@ -197,7 +206,7 @@ public final class Node implements AutoCloseable {
             worker,
             new HedgeBudget());
     var directory = new QueryDirectory(services);
-    var history =
+    history =
         new QueryHistory(
             () -> config,
             dataDirectory.resolve("history"),
@@ -253,11 +262,25 @@ public final class Node implements AutoCloseable {
         nodeConfig.httpPort());
   }
 
-  /** Starts a node. After a failure the caller must exit, which ends the parts that started. */
+  @VisibleForTesting
   public static Node start(ClusterConfig config, String nodeId, Path dataDirectory) {
+    return start(config, nodeId, dataDirectory, () -> {});
+  }
+
+  /**
+   * Starts a node. After a failure the caller must exit, which ends the parts that started.
+   *
+   * @param directoryMarker runs before the node changes any durable state in {@code dataDirectory}
+   */
+  public static Node start(
+      ClusterConfig config, String nodeId, Path dataDirectory, Runnable directoryMarker) {
     try {
       return new Node(
-          config, nodeId, dataDirectory, Files.getFileStore(dataDirectory)::getUsableSpace);
+          config,
+          nodeId,
+          dataDirectory,
+          Files.getFileStore(dataDirectory)::getUsableSpace,
+          directoryMarker);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -276,6 +299,11 @@ public final class Node implements AutoCloseable {
   @VisibleForTesting
   Cluster getCluster() {
     return cluster;
+  }
+
+  @VisibleForTesting
+  QueryHistory getHistory() {
+    return history;
   }
 
   @VisibleForTesting

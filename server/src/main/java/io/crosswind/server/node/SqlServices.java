@@ -11,6 +11,7 @@ import io.crosswind.server.sql.session.RequestFactory;
 import io.crosswind.server.sql.view.ViewCatalog;
 import io.crosswind.server.telemetry.ClusterStatus;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -29,10 +30,7 @@ record SqlServices(AccessControl accessControl, ViewCatalog views, RequestFactor
         new AccessControl(
             config.get().security(),
             dataDirectory.resolve("audit.log"),
-            () ->
-                config.get().sources().stream()
-                    .map(SourceConfig::name)
-                    .collect(Collectors.toSet()));
+            () -> listSourceNames(config.get()));
     var views = new ViewCatalog(config, localDatabase, viewStore, accessControl);
     return new SqlServices(
         accessControl,
@@ -45,5 +43,14 @@ record SqlServices(AccessControl accessControl, ViewCatalog views, RequestFactor
             accessControl,
             spoolFactory,
             clusterStatus));
+  }
+
+  /** Throws ConfigException if {@link #create} would refuse the users file or a provider's file. */
+  static void checkSecurityFiles(ClusterConfig config) {
+    AccessControl.checkFiles(config.security(), listSourceNames(config));
+  }
+
+  private static Set<String> listSourceNames(ClusterConfig config) {
+    return config.sources().stream().map(SourceConfig::name).collect(Collectors.toSet());
   }
 }

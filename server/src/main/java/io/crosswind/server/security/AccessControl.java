@@ -57,6 +57,12 @@ public final class AccessControl {
     auditLog = new AuditLog(auditLogFile);
   }
 
+  /** Throws the constructor's ConfigException for a file of {@code config}, and writes nothing. */
+  public static void checkFiles(SecurityConfig config, Set<String> sourceNames) {
+    var _ = new IdentityProviders(config);
+    var _ = new UserDirectory(config.usersFile(), () -> sourceNames);
+  }
+
   /** Applies the revocations of other nodes' newer users files. Requires a users file. */
   public PeriodicTask startUsersComparison(Exchange exchange, Membership membership) {
     firstComparison =

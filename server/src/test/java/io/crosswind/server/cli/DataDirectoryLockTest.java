@@ -27,7 +27,9 @@ class DataDirectoryLockTest {
   void marksTheDirectorySoThatEarlierReleasesRefuseIt(String content) throws IOException {
     Path file = Files.writeString(directory.resolve("node-id"), content);
 
-    DataDirectoryLock.acquireLock(directory, "east-1").close();
+    try (var lock = DataDirectoryLock.acquireLock(directory, "east-1")) {
+      lock.markDirectory();
+    }
 
     assertThat(Files.readString(file)).isEqualTo(CURRENT_CONTENT);
   }

@@ -75,6 +75,33 @@ class HistoryRecoveryTest {
   }
 
   @Test
+  void replacedLeaderRefusesTheHistoryWhileALiveNodeDoesNotListItsEntries() throws Exception {
+    try (TestCluster cluster = TestCluster.startUnshared(2)) {
+      runQueries(cluster, "kept", 5);
+      assertEntryCount(cluster, 1, "kept", 5);
+      cluster.stopNode(0);
+      cluster.stopNode(1);
+      deleteDirectory(cluster.getDataDirectory(0));
+      deleteDirectory(cluster.getDataDirectory(1).resolve("query-log"));
+      UnaryOperator<String> onlyFirst = text -> assignVoter(text, "n0");
+      cluster.startNode(1, onlyFirst);
+
+      synchronized (cluster.getHistoryStoreLock(1)) {
+        cluster.startNode(0, onlyFirst);
+        cluster.waitUntilReady(0);
+
+        assertThat(
+                cluster.runQuery(
+                    0, "SELECT count(*) FROM crosswind.query_history WHERE sql LIKE '% kept'"))
+            .startsWith("57P03")
+            .contains("query history is incomplete");
+      }
+
+      assertEntryCount(cluster, 0, "kept", 5);
+    }
+  }
+
+  @Test
   void recordsTheQueriesOfALogThatRepeatsIndexes() throws Exception {
     try (TestCluster cluster = TestCluster.startUnshared(1)) {
       Path log = cluster.getDataDirectory(0).resolve("query-log");

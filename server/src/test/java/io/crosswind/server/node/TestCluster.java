@@ -183,7 +183,8 @@ public final class TestCluster implements AutoCloseable {
   void startNodeWithFreeSpace(int nodeIndex, Node.FreeSpaceReader freeSpace) throws IOException {
     runningNodes.put(
         nodeIndex,
-        new Node(config, getNode(nodeIndex).id(), getDataDirectory(nodeIndex), freeSpace));
+        new Node(
+            config, getNode(nodeIndex).id(), getDataDirectory(nodeIndex), freeSpace, () -> {}));
   }
 
   private ClusterConfig loadChangedConfig(UnaryOperator<String> change) throws IOException {
@@ -222,6 +223,10 @@ public final class TestCluster implements AutoCloseable {
 
   Cluster getCluster(int nodeIndex) {
     return runningNodes.get(nodeIndex).getCluster();
+  }
+
+  Object getHistoryStoreLock(int nodeIndex) {
+    return runningNodes.get(nodeIndex).getHistory().getStoreLock();
   }
 
   public Path getDataDirectory(int nodeIndex) {
