@@ -24,4 +24,4 @@ A flagged table now has neither a layout nor a key across partitions. It is stil
 
 **Check.** With every table flagged by a temporary patch, the differential tester ran 332 queries in 1,634 executions of the first version. It was stopped by a timeout; its 16 differences were as many as its open connections, and the four that it printed were those connections' losses.
 
-**Open.** An unmappable value is still checked inside the barrier if it is used in a scalar subquery, a common table that is read twice, a recursion, `INTERSECT` or `EXCEPT` there. A mapped expression that fails for a hidden row is not deferred either.
+**Open.** An unmappable value is still checked inside the barrier if it is used in a scalar subquery, a common table that is read twice, a recursion, `INTERSECT` or `EXCEPT` there. A mapped expression that fails for a hidden row is not deferred either. `MySqlPushdownTest` and `HiddenRowErrorTest` have the expected failures.
