@@ -52,6 +52,9 @@ public final class TableDiscovery {
   private final TypeMerger types;
   private final List<String> notes = new ArrayList<>();
 
+  /** The names that an entry without a schema would resolve to another table at some source. */
+  private final Set<String> shadowedNames = new HashSet<>();
+
   /**
    * The tables that work with the sources as they are, and what the operator should review. {@code
    * locale} is null unless the sources' locales differ, so that a node's own choice would depend on
@@ -182,6 +185,9 @@ public final class TableDiscovery {
               .anyMatch(other ->
                   other.name().equals(table.name().name())
                       && preference.compare(other, table.name()) < 0);
+      if (isShadowed) {
+        shadowedNames.add(name);
+      }
       // A table of its own could separate the source from its group.
       if (isShadowed && sourceCounts.getOrDefault(table.name(), 0L) == 1) {
         notes.add(
@@ -250,7 +256,9 @@ public final class TableDiscovery {
       partitions.add(
           new TableConfig.Partition(
               table.source(),
-              isAmbiguous || !schema.equals(PUBLIC_SCHEMA) ? schema : null,
+              isAmbiguous || shadowedNames.contains(name) || !schema.equals(PUBLIC_SCHEMA)
+                  ? schema
+                  : null,
               table.name().name(),
               columns,
               List.of()));

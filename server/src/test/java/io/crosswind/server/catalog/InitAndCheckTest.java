@@ -233,7 +233,10 @@ class InitAndCheckTest {
     server.executeScript("postgres", "GRANT CONNECT ON DATABASE kiosk_2 TO PUBLIC");
     assertThat(runCommand(directory, "init", pattern))
         .contains("\"sales\" is missing at the members [kiosk_2]");
-    assertThat(directory.resolve("crosswind.yaml")).content().doesNotContain("staging");
+    assertThat(directory.resolve("crosswind.yaml"))
+        .content()
+        .contains("schema: public")
+        .doesNotContain("staging");
   }
 
   @Test
