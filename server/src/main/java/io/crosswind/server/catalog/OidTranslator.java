@@ -59,7 +59,8 @@ final class OidTranslator {
     // pg_upgrade keeps the OIDs, and a table may have been renamed or altered meanwhile.
     if (holder != null
         && (holder.name().equals(id.name())
-            || (!knownNames.contains(holder.name())
+            ? !listColumnNames(tables, id.name()).equals(columnNames)
+            : (!knownNames.contains(holder.name())
                 && listColumnNames(tables, holder.name()).equals(columnNames)))) {
       return id;
     }

@@ -81,12 +81,13 @@ public record SourceSchema(
           name, oid, originOids, columnNumbers, names, renames, lastColumnNumber, formerColumns);
     }
 
+    /** Returns the record for another server, on which the column numbers are unknown. */
     public TableOid withOid(long newOid) {
       return new TableOid(
           name,
           newOid,
           originOids,
-          columnNumbers,
+          List.of(),
           formerNames,
           columnRenames,
           lastColumnNumber,

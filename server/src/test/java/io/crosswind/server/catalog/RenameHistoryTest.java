@@ -72,6 +72,18 @@ class RenameHistoryTest {
         .containsExactly(List.of(), List.of(ORDERS));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 3})
+  void returnToAServerWithAGapInItsColumnNumbersRenamesNothing(long restoredOid) {
+    SourceSchema restored =
+        setSystemId(createSchema(List.of(createId(ORDERS, restoredOid, 1, 2)), "name"), "2");
+    SourceSchema original =
+        setSystemId(createSchema(List.of(createId(ORDERS, 1, 1, 3)), "name"), "1");
+
+    assertThat(RenameHistory.recordRenames(restored, original).tableOids())
+        .isEqualTo(original.tableOids());
+  }
+
   @Test
   void renameDuringAnUpgradeThatKeepsTheOidsIsRecorded() {
     SourceSchema previous =

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two nodes, each with its own copy of the users file. */
 class OutdatedUsersFileTest {
@@ -105,6 +106,32 @@ class OutdatedUsersFileTest {
     } finally {
       Files.writeString(file, originalText);
       await().atMost(TIMEOUT).until(() -> readTable("revoked", "salaries").equals("1"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node that has reached no other cannot know that its users file is old",
+      withExceptions = AssertionError.class)
+  void refusesTheLoginOfAUserThatAStoppedNodeHasRemoved() throws IOException {
+    Path file = getUsersFile(0);
+    String originalText = Files.readString(file);
+    cluster.stopNode(1);
+    UsersFile.updateAccounts(file, accounts -> accounts.users().remove("removed"));
+    cluster.stopNode(0);
+    try {
+      cluster.startNode(1, text -> text + formatSecuritySection(1));
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(() ->
+              assertThatCode(() -> cluster.connect(1, "root").close()).doesNotThrowAnyException());
+
+      assertThatThrownBy(() -> cluster.connect(1, "removed").close())
+          .isInstanceOf(SQLException.class);
+    } finally {
+      Files.writeString(file, originalText);
+      cluster.startNode(0, text -> text + formatSecuritySection(0));
+      await().atMost(TIMEOUT).until(() -> readTable("removed", "salaries").equals("1"));
     }
   }
 
