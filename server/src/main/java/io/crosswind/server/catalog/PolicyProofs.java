@@ -1,10 +1,10 @@
 package io.crosswind.server.catalog;
 
 import io.crosswind.planner.schema.Catalog;
+import io.crosswind.planner.schema.SourceProfile;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.SqlDialect;
 import io.crosswind.planner.schema.TableName;
-import io.crosswind.planner.schema.TableVersion;
 import io.crosswind.server.config.ClusterConfig;
 import io.crosswind.server.query.CatalogPolicies;
 import io.crosswind.server.source.PartitionProof;
@@ -55,16 +55,31 @@ public final class PolicyProofs {
       return proofsBySource;
     }
     Map<String, List<PartitionProof>> result = new HashMap<>(proofsBySource);
-    streamStoredTables(catalog, restrictedNames.stream())
-        .filter(stored -> sources.contains(stored.source()) && stored.definitionHash() != 0)
-        .forEach(stored -> {
-          var version = new TableVersion(stored.name(), stored.definitionHash(), stored.traits());
-          result.merge(
-              stored.source(),
-              List.of(new PartitionProof(version, List.of(), 0)),
-              (known, added) -> Stream.concat(known.stream(), added.stream()).distinct().toList());
-        });
+    // Two sources can name one database.
+    Map<String, List<TableName>> namesByAddress =
+        streamStoredTables(catalog, restrictedNames.stream())
+            .collect(
+                Collectors.groupingBy(
+                    stored -> getAddress(catalog, stored.source()),
+                    Collectors.mapping(SourceTable::name, Collectors.toList())));
+    for (String source : sources) {
+      List<TableName> names = namesByAddress.getOrDefault(getAddress(catalog, source), List.of());
+      result.put(
+          source,
+          Stream.concat(
+                  result.getOrDefault(source, List.of()).stream(),
+                  catalog.listTableVersions(source, names).stream()
+                      .filter(version -> version.definitionHash() != 0)
+                      .map(version -> new PartitionProof(version, List.of(), 0)))
+              .distinct()
+              .toList());
+    }
     return result;
+  }
+
+  private static String getAddress(Catalog catalog, String source) {
+    SourceProfile profile = catalog.sources().get(source);
+    return profile == null ? source : profile.identity().address();
   }
 
   private static Stream<SourceTable> streamStoredTables(Catalog catalog, Stream<TableName> names) {

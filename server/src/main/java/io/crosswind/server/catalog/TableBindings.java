@@ -36,7 +36,10 @@ public record TableBindings(
   /** Bounds the removals of the aliases that have no binding. The newest are kept. */
   private static final int MAX_UNBOUND_REMOVAL_COUNT = 1_000;
 
-  private static final int MAX_MISSING_NAME_COUNT = 10_000;
+  private static final int MAX_MISSING_NAME_COUNT = 2_000;
+
+  /** The OID of a binding whose name an import has found in no schema. */
+  private static final long MISSING_OID = -1;
 
   /** Bindings that an earlier release stored lack the last two components. */
   public TableBindings {
@@ -47,15 +50,15 @@ public record TableBindings(
   /**
    * {@code boundMillis} is wall-clock time, and decides only between nodes that disagree. {@code
    * address} is the database in which the table was last seen, or null if that is unknown, and
-   * {@code oid} its OID there, or 0.
+   * {@code oid} its OID there, 0 if that is unknown, or -1 if no schema has had its name since.
    */
   public record Binding(TableName table, long boundMillis, @Nullable String address, long oid) {}
 
   /**
    * Gives an alias to each table that has none: its own name if that is free and the table is in
-   * schema {@code public} or alone with the name, and otherwise {@code SCHEMA.TABLE}. A binding is
-   * dropped once no schema has a table of its name, unless several had one, or its alias is in
-   * {@code configuredNames}. See also {@link #hasMoved}.
+   * schema {@code public} or alone with the name, and otherwise {@code SCHEMA.TABLE}. A binding
+   * outlives its table, except as in {@link #hasMoved}. Of the missing names outside {@code
+   * configuredNames}, only the newest are kept.
    */
   TableBindings bindTables(
       List<TableName> tables,
@@ -66,8 +69,7 @@ public record TableBindings(
     Map<String, Long> nameCounts =
         tables.stream().collect(Collectors.groupingBy(TableName::name, Collectors.counting()));
     Map<String, Binding> updated = new TreeMap<>(bindings);
-    Set<String> keptNames =
-        Sets.union(nameCounts.keySet(), listAmbiguousNames(nameCounts.keySet()));
+    Set<String> keptNames = Sets.union(nameCounts.keySet(), listMissingNames(nameCounts.keySet()));
     updated
         .entrySet()
         .removeIf(entry ->
@@ -95,7 +97,10 @@ public record TableBindings(
                 binding.boundMillis(),
                 address == null ? binding.address() : address,
                 oids.getOrDefault(binding.table(), binding.oid()))
-            : binding);
+            : nameCounts.containsKey(binding.table().name())
+                ? binding
+                : new Binding(
+                    binding.table(), binding.boundMillis(), binding.address(), MISSING_OID));
     for (TableName table : tables) {
       Function<String, Binding> bind =
           alias ->
@@ -116,16 +121,12 @@ public record TableBindings(
   }
 
   /**
-   * Returns the newest names outside {@code existingNames} that several schemas had. Their tables
-   * may return in any order, as after a {@code REVOKE} or during a restore.
+   * Returns the newest bound names outside {@code existingNames}. Their tables may return, as after
+   * a {@code REVOKE}, a rebuild or a restore.
    */
-  private Set<String> listAmbiguousNames(Set<String> existingNames) {
+  private Set<String> listMissingNames(Set<String> existingNames) {
     return bindings.values().stream()
         .filter(binding -> !existingNames.contains(binding.table().name()))
-        .filter(binding -> {
-          Binding plain = bindings.get(binding.table().name());
-          return plain != null && !plain.table().equals(binding.table());
-        })
         .sorted(Comparator.comparingLong(Binding::boundMillis).reversed())
         .map(binding -> binding.table().name())
         .distinct()
@@ -202,8 +203,8 @@ public record TableBindings(
 
   /**
    * Returns whether the only table with a missing table's name is new, and replaces it: in another
-   * database, or as the same table in schema {@code public}, unless a configured table uses the
-   * name.
+   * database, or in schema {@code public} as the same table or after an import without the name,
+   * unless a configured table uses the name.
    */
   private boolean hasMoved(
       Binding missing,
@@ -219,7 +220,8 @@ public record TableBindings(
         && bindings.values().stream().map(Binding::table).noneMatch(candidates::contains)
         && (isRepointed
             || (!isConfigured
-                && Objects.equals(oids.get(candidates.getFirst()), missing.oid())
+                && (missing.oid() == MISSING_OID
+                    || Objects.equals(oids.get(candidates.getFirst()), missing.oid()))
                 && candidates.getFirst().schema().equals("public")));
   }
 

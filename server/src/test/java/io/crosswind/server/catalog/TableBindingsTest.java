@@ -93,6 +93,22 @@ class TableBindingsTest {
     assertThat(bindings.isBoundToOwnName(first)).isTrue();
   }
 
+  @Test
+  void nameWaitsForItsTableBesideANewOneInAnotherSchema() {
+    var own = new TableName("sales", "x");
+    var staged = new TableName("staging", "x");
+    var granted = new TableName("public", "x");
+    for (List<TableName> next : List.of(List.of(staged), List.of(granted, own))) {
+      TableBindings bindings = TableBindings.EMPTY;
+      for (var tables : List.of(List.of(own), List.<TableName>of(), next, List.of(own, staged))) {
+        bindings = bindings.bindTables(tables, Set.of(), 1, "db", Map.of());
+        assertThat(bindings.isBoundToOwnName(staged) || bindings.isBoundToOwnName(granted))
+            .isFalse();
+      }
+      assertThat(bindings.isBoundToOwnName(own)).isTrue();
+    }
+  }
+
   /** With a negative {@code delayMillis}, the clock of the later gateway is behind. */
   @ParameterizedTest
   @ValueSource(longs = {1, -1})
@@ -105,6 +121,7 @@ class TableBindingsTest {
     TableBindings current =
         stale
             .bindTables(List.of(), Set.of(), 5 + delayMillis, "db", Map.of())
+            .bindTables(List.of(report), Set.of(), 5 + delayMillis, "db", Map.of())
             .bindTables(List.of(report, draft), Set.of(), 5 + delayMillis, "db", Map.of());
     assertThat(current.mergeBindings(stale).isBoundToOwnName(report)).isTrue();
     assertThat(stale.mergeBindings(current).isBoundToOwnName(report)).isTrue();

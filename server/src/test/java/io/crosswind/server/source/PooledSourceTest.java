@@ -159,6 +159,29 @@ class PooledSourceTest {
     }
   }
 
+  /** The application's queued clients would take each backend that the gateway released. */
+  @Test
+  void snapshotSurvivesAPoolThatAnApplicationFills() throws IOException {
+    try (var server = new TestPostgres(TestNode.openDirectory(directory).resolve("source"));
+        var pooler = new TestPgBouncer(directory, server, "default_pool_size = 10");
+        var gateway = new TestGateway(TestGateway.createConfig(directory, pooler.getPort(), 8), 1);
+        SnapshotLease lease = gateway.openSnapshot()) {
+      assertThat(TestGateway.queryValue(lease, "SELECT 1")).isEqualTo("1");
+      for (int count = 0; count < 12; count++) {
+        PostgresConnection application = pooler.openConnection("postgres");
+        application.setReadTimeout(Duration.ZERO);
+        var _ =
+            TestGateway.startTask(() -> {
+              try (application) {
+                return application.execute("SELECT pg_sleep(60)");
+              }
+            });
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(18));
+      assertThat(TestGateway.queryValue(lease, "SELECT 2")).isEqualTo("2");
+    }
+  }
+
   private static void checkSnapshots(TestPostgres server, TestNode node) {
     var isWriting = new AtomicBoolean(true);
     CompletableFuture<?> writer =

@@ -36,7 +36,7 @@ final class LoginVerifier {
       """;
 
   /** Whether the server, database or role is near its limit, given that logins also count. */
-  private static final String IS_FULL_SQL =
+  static final String IS_FULL_SQL =
       """
       SELECT (count(*) + 2 >= 0.9 * (current_setting('max_connections')::int
             - current_setting('superuser_reserved_connections')::int

@@ -122,13 +122,15 @@ final class PostgresSession implements ServerSession {
         new BackendManager(
             connector, fence, monitorControl, latenessPolicy, lostWorkerDetector, sessionToken);
     first.setTimeoutExtender(backends::shouldExtendTimeout);
-    pauseDetector = new PoolerPauseDetector(loginVerifier, this::getRoundTripSeconds, sessionToken);
+    pauseDetector =
+        new PoolerPauseDetector(
+            loginVerifier, monitorControl, this::getRoundTripSeconds, sessionToken);
     workers =
         new WorkerPool(
             backends::openWorker,
             backends::openLoginCheck,
             backends::awaitBackendExit,
-            () -> isPooled() && pauseDetector.isLoginQueued(),
+            pauseDetector::isPaused,
             sessionToken);
     heldTransactions = new HeldTransactionPool(this, 1);
     roundTripSeconds = sessionToken.await(monitorControl.sendHeartbeat());
