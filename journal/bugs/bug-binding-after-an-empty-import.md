@@ -6,8 +6,10 @@
 
 **Cause.** A binding was dropped as soon as no readable table had its name, and the next import preferred `public`.
 
-**Fix.** The bindings of a name that several schemas had are kept while its tables are missing, up to 10,000 such names. Keeping every binding was rejected: a table that is dropped and later created in another schema would never get its name. Matching the OID would miss a restore.
+**Fix.** A missing table keeps its binding, up to 2,000 names. Only a new table in `public` takes the name, and only while the own table is still missing; otherwise a dropped draft would block the name for good. The first fix kept only ambiguous names, and a tester passed it with a new role that sees more tables, and with a staging table.
 
-**Cost.** If all tables of such a name are dropped and only another schema's returns, it stays `SOURCE."SCHEMA.TABLE"`.
+**Limit.** If a never-seen table in `public` becomes readable one import before the name's own table, it takes the name. That equals a table that was dropped and created again.
 
-**Test.** `TableBindingsTest.ambiguousNameKeepsItsTableThroughAnEmptyImport`.
+**Cost.** A table that is dropped, and later created in another schema than `public`, is `SOURCE."SCHEMA.TABLE"`.
+
+**Test.** `TableBindingsTest.ambiguousNameKeepsItsTableThroughAnEmptyImport` and `nameWaitsForItsTableBesideANewOneInAnotherSchema`.
