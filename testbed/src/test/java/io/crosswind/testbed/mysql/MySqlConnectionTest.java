@@ -170,7 +170,8 @@ class MySqlConnectionTest {
       current.executeSql("ALTER USER reader ACCOUNT LOCK");
       int connectionCount = relay.getConnectionCount();
       waitUntil(() -> relay.getConnectionCount() >= connectionCount + 3);
-      assertThat(executeQuery(ROLE_SQL)).isEqualTo("current");
+      // No login can succeed, so only the open session can answer.
+      waitUntil(() -> executeQuery(ROLE_SQL).equals("current"));
 
       relay.setTarget(former.getReaderUrl());
       waitUntil(() -> !executeQuery(ROLE_SQL).equals("current"));
@@ -232,14 +233,18 @@ class MySqlConnectionTest {
       withExceptions = AssertionError.class)
   void refusesAWritableMySqlReplicaWhoseApplierHasNotStarted() {
     assumeTrue(getProduct() == MySqlProduct.MYSQL);
-    current.executeSql("SET PERSIST_ONLY skip_replica_start = ON");
+    // The applier cannot start without its account.
+    current.executeSql(
+        """
+        STOP REPLICA; CREATE USER applier;
+        CHANGE REPLICATION SOURCE TO PRIVILEGE_CHECKS_USER = applier, REQUIRE_ROW_FORMAT = 1;
+        DROP USER applier\
+        """);
     current.crash();
     current.start();
     // The first refusals may be those of the previous run.
-    int connectionCount = relay.getConnectionCount();
-    waitUntil(() ->
-        executeQuery(ROLE_SQL).equals("current")
-            || relay.getConnectionCount() > connectionCount + 5);
+    long endNanos = System.nanoTime() + Duration.ofSeconds(80).toNanos();
+    waitUntil(() -> executeQuery(ROLE_SQL).equals("current") || System.nanoTime() > endNanos);
     assertPrivilegeIsRequested();
   }
 
