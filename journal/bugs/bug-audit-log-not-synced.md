@@ -1,4 +1,4 @@
-# N8: a power loss could drop the audit line of a query that ran
+# A power loss could drop the audit line of a query that ran
 
 **Found by** a reading of the promises.
 

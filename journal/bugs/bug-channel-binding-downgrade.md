@@ -1,4 +1,4 @@
-# N42: an Ed25519 certificate turned channel binding off
+# An Ed25519 certificate turned channel binding off
 
 **Found by** a review of the known limits.
 
@@ -6,7 +6,7 @@
 
 **Cause.** RFC 5929 defines no binding for such a signature, and the client then told the server that it supports none.
 
-**Fix.** The login fails, unless `sslmode=verify-full` has identified the server, or the URL has `channel_binding=disable`. N42's other half, LDAP on loopback, [was fixed](bug-ldap-assumptions.md).
+**Fix.** The login fails, unless `sslmode=verify-full` has identified the server, or the URL has `channel_binding=disable`. The like gap of LDAP on loopback [was fixed](bug-ldap-assumptions.md).
 
 **Cost.** An unverified source with such a certificate needs one of those settings.
 

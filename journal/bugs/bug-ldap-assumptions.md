@@ -1,4 +1,4 @@
-# policies-6, 12, A9 to A11, N42: wrong assumptions about identity providers
+# policies-6, 12: wrong assumptions about identity providers
 
 **Found by** an independent test of the access guards, and a review of the libraries and protocols.
 

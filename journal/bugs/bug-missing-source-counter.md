@@ -1,4 +1,4 @@
-# N79: MonitoringTest waited for a metric that never appeared
+# MonitoringTest waited for a metric that never appeared
 
 **Found by** a run of the tests in another order.
 

@@ -1,4 +1,4 @@
-# N51: a MySQL server blocks a node's address (open)
+# A MySQL server blocks a node's address (open)
 
 **Found by** a review of the known limits.
 

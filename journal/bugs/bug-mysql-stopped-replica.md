@@ -1,4 +1,4 @@
-# N17: a writable MySQL replica that had stopped was read like a primary
+# A writable MySQL replica that had stopped was read like a primary
 
 **Found by** a review of the fix for [stale replicas](bug-mysql-identity.md).
 

@@ -1,4 +1,4 @@
-# A11: another client's ID token logged in
+# Another client's ID token logged in
 
 **Found by** a comparison of the code with RFC 9068.
 

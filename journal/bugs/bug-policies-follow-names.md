@@ -1,4 +1,4 @@
-# policies-1 to 5, 17, N35, N38: policies failed open
+# policies-1 to 5, 17: policies failed open
 
 **Found by** an independent test of the access guards.
 

@@ -1,4 +1,4 @@
-# N80: a connection of the previous role survived a takeover
+# A connection of the previous role survived a takeover
 
 **Found by** `SourceConnectionTest`, which failed now and then.
 

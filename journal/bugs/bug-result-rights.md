@@ -1,4 +1,4 @@
-# policies-10, operator-10, N36, N43: results and metrics needed fewer rights than their queries
+# policies-10, operator-10: results and metrics needed fewer rights than their queries
 
 **Found by** independent tests of the access guards and of the operator's tools.
 
