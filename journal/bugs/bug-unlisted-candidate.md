@@ -32,8 +32,8 @@ A voter therefore does this only while no other live voter lacks the change too.
 
 **Found by** the same test, with a single voter whose second one was killed on a link of 150 ms.
 
-**Cause.** The leader had stored the joint configuration, and needed the new voter's vote. That voter's own configuration did not list it, so Ratis refused every request. Starting it as a follower is no fix: Ratis shuts such a server down at its first election timeout.
+**Cause.** Ratis refuses every vote request on a server that its own configuration does not list. A test shows the hang if the other voter has completed the change. With only the joint configuration, a single voter elects itself, so the original run may instead have had [an interrupted copy](bug-interrupted-log-copy.md). Starting it as a follower is no fix: Ratis shuts such a server down at its first election timeout.
 
 **Fix.** `RatisVotes` decides the vote itself, by Raft's rules, for a candidate with more changes of voters, and stores it in Ratis's metadata.
 
-**Test.** `VoterChangeTest.newVoterVotesAfterACrashBeforeTheJointConfiguration`.
+**Test.** `VoterChangeTest.newVoterVotesAfterACrashBeforeTheJointConfiguration`. With both fixes, three kills of the second voter within 0.2 s of the joint entry, on a link of 150 ms, each ended with a quorum.
