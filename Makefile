@@ -34,7 +34,7 @@ dist: setup
 	scripts/mvn --quiet --projects server --also-make package -Dmaven.test.skip
 	mkdir -p $(DIST_DIRECTORY)/bin
 	cp bin/crosswind bin/environment.sh $(DIST_DIRECTORY)/bin
-	cp -r server/target/crosswind-server.jar server/target/lib packaging $(wildcard README.md CHANGELOG.md docs) $(DIST_DIRECTORY)
+	cp -r server/target/crosswind-server.jar server/target/lib packaging $(wildcard README.md CHANGELOG.md docs journal) $(DIST_DIRECTORY)
 	tar --create --gzip --owner=0 --group=0 --file $(DIST_DIRECTORY).tar.gz --directory dist $(DIST_NAME)
 	rm -r $(DIST_DIRECTORY)
 

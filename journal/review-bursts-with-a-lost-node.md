@@ -22,3 +22,15 @@ The independent recorder and the generator of overruns were 2,400 lines of Pytho
   One query timed out, which was [a real bug](bugs/bug-in-over-aggregate.md). Another difference was the grammar's: a tie between `0` and `0.00`.
 
 Not carried over: cursors and `COPY` as clients, the sources' activity as a check of connection limits, replicas under overruns, and writers that move join keys. Neither option runs in CI; `QueryHistoryTest` tests the new checks.
+
+## The answer to the second
+
+Another independent test, of `f8888932`, found no wrong row or lost ID in about 12 bursts of up to 20 queries over 1,000 databases, 12 of up to 700 over replicas, 45 of up to 700 over MySQL, and 45 answers in passes, mostly under faults. The bound on stuck queries did not fire.
+It found a wrong answer for a moved copy or group member, a join of two views that gets no passes, [a slow promotion](bugs/bug-promotion-of-many-databases.md), and [a stall under 200 unpruned queries](bugs/bug-burst-over-1000-databases.md).
+
+Its leads, none of them reproduced:
+
+- MySQL bursts took up to 14 s after a kill. `TransactionPool` revokes one idle transaction every 5 s.
+- `QueryAttempt.openResult` pins tables at the first read, which would fail after 1,000 versions of the catalog.
+- `TransientConstraintCheck` would fail a statement after two `GRANT`s, one on each side of its check of locks.
+- A grouping in passes once failed with `53100` after four restarts.
