@@ -5,10 +5,12 @@ import io.crosswind.planner.error.QueryException;
 import io.crosswind.planner.error.SqlState;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +67,23 @@ public record TableConfig(
                     && !current.isCopied
                     && partitions.size() + current.partitions.size() > 2
                     && !mapValues().equals(current.mapValues())));
+  }
+
+  /**
+   * Returns the sources at which this entry's tables may lose rows under {@code config}: all if it
+   * {@link #isMovedIn}, and otherwise those of its removed copies or members.
+   */
+  public Set<String> listMovedSources(ClusterConfig config) {
+    Set<List<String>> movedTables = new HashSet<>(listTables());
+    if (!isMovedIn(config)) {
+      movedTables.removeAll(
+          config.tables().stream()
+              .filter(current -> current.name.equals(name))
+              .findFirst()
+              .orElse(this)
+              .listTables());
+    }
+    return movedTables.stream().map(List::getFirst).collect(Collectors.toSet());
   }
 
   public QueryException createMoveFailure() {

@@ -13,8 +13,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Submits joins with large outputs to a new node, while a lock keeps any of them from ending. */
 class UnmeasuredBurstTest {
+  /** The volatile call keeps the join at the node, and its estimate far above the sources' work. */
   private static final String SQL =
-      "SELECT count(DISTINCT o.id * 100 + c.id) FROM orders o, customers c";
+      "SELECT count(DISTINCT o.id * 100 + c.id + (random() < 0)::int) FROM orders o, customers c";
 
   @ParameterizedTest
   @ValueSource(strings = {"{}", "{\"crosswind.disabled_rewrites\": \"key_forwarding\"}"})

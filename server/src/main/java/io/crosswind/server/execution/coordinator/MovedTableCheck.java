@@ -43,7 +43,8 @@ final class MovedTableCheck {
       movedTables =
           pinnedTables.stream()
               .map(PinnedTable::table)
-              .filter(table -> !config.tables().contains(table) && table.isMovedIn(config))
+              .filter(table ->
+                  !config.tables().contains(table) && !table.listMovedSources(config).isEmpty())
               .toList();
     }
     if (movedTables.isEmpty()) {
@@ -60,8 +61,8 @@ final class MovedTableCheck {
       long editNanos = catalogService.findEditNanos(table).orElse(receivedNanos);
       long deadlineNanos =
           Math.max(editNanos, Math.min(receivedNanos, editNanos) + MAX_SNAPSHOT_DELAY_NANOS);
-      if (table.partitions().stream()
-          .flatMap(each -> Stream.ofNullable(snapshotNanosBySource.get(each.source())))
+      if (table.listMovedSources(config).stream()
+          .flatMap(each -> Stream.ofNullable(snapshotNanosBySource.get(each)))
           .anyMatch(snapshotNanos -> snapshotNanos - deadlineNanos > 0)) {
         throw table.createMoveFailure();
       }
