@@ -11,7 +11,7 @@ A second question used the same machine: do the later fixes hold at the limits, 
 An independent test of `3526afd3` sent about 70 bursts of 200 to 2,500 queries over 30 to 150 sources, and killed, paused or cut off a node in them. None had a wrong row, stale read, missed proof or lost ID.
 About 12,000 answers to generated joins on composite keys below `DISTINCT` equalled PostgreSQL's, under random plans, forced switches and 55 faults.
 
-Its finds came from reading instead: two wrong answers for a table that is moved, a heap exhausted by long error messages, and a malformed error. With 150 servers on three cores, one lost node also failed up to 804 acknowledged queries; with 16 cores it failed none. Each has a file in `bugs/`.
+Its finds came from reading instead: two wrong answers for a table that is moved, a heap exhausted by long error messages, and a malformed error. With 150 servers on three cores, one lost node also failed up to 804 acknowledged queries; with 16 cores it failed none. That run's simulated WAN shared the starved cores, so the harness is not ruled out. Each has a file in `bugs/`.
 
 ## The checkers in the testbed
 
@@ -26,7 +26,7 @@ Not carried over: cursors and `COPY` as clients, the sources' activity as a chec
 ## The answer to the second
 
 Another independent test, of `f8888932`, found no wrong row or lost ID in about 12 bursts of up to 20 queries over 1,000 databases, 12 of up to 700 over replicas, 45 of up to 700 over MySQL, and 45 answers in passes, mostly under faults. The bound on stuck queries did not fire.
-It found a wrong answer for a moved copy or group member, a join of two views that gets no passes, [a slow promotion](bugs/bug-promotion-of-many-databases.md), and [a stall under 200 unpruned queries](bugs/bug-burst-over-1000-databases.md).
+It found a wrong answer for a moved copy or group member, a join of two views that gets no passes, [a slow promotion](bugs/bug-promotion-of-many-databases.md), and [late answers to 200 unpruned queries](bugs/bug-burst-over-1000-databases.md).
 
 Its leads, none of them reproduced:
 
