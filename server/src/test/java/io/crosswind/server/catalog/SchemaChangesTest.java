@@ -6,6 +6,7 @@ import com.google.common.reflect.Reflection;
 import io.crosswind.planner.schema.SourceTable;
 import io.crosswind.planner.schema.TableName;
 import io.crosswind.server.config.ClusterConfig;
+import io.crosswind.server.postgres.PostgresConnection;
 import io.crosswind.server.postgres.TestPostgres;
 import io.crosswind.server.source.SchemaReader;
 import io.crosswind.server.source.SchemaReader.DigestedSchema;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -101,6 +103,34 @@ class SchemaChangesTest {
                       .importChanges(reader, false)
                       .schema())
               .isEqualTo(reader.importSchema(false));
+          return true;
+        });
+  }
+
+  /** The lock holds the import between its snapshot and its list of tables. */
+  @Test
+  void importThatOverlapsAReplacementHasOneOfTheTables(@TempDir Path directory) throws IOException {
+    server.executeScript("postgres", "CREATE SCHEMA finance; CREATE TABLE finance.rates (id int)");
+    inspectServer(
+        directory,
+        reader -> {
+          try (PostgresConnection writer = server.openConnection("postgres")) {
+            writer.executeScript(
+                "BEGIN; DROP TABLE finance.rates; CREATE TABLE public.rates (id int); LOCK pg_description");
+            CompletableFuture<SourceSchema> imported =
+                CompletableFuture.supplyAsync(
+                    () -> reader.importSchema(false), Thread::startVirtualThread);
+            TestPostgres.waitUntil(() ->
+                writer
+                        .execute("SELECT count(*) FROM pg_locks WHERE NOT granted")
+                        .getFirstRow()
+                        .getLong(0)
+                    > 0);
+            writer.executeScript("COMMIT");
+            assertThat(imported.join().tables())
+                .filteredOn(table -> table.name().name().equals("rates"))
+                .hasSize(1);
+          }
           return true;
         });
   }

@@ -47,6 +47,8 @@ record PostgresSchemaReader(
     implements SchemaReader {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
+  private static final int MAX_IMPORT_ATTEMPT_COUNT = 3;
+
   /** Matches {@link Operation.Chunking#formatCondition}. */
   private static final Pattern CHUNK_CONDITION =
       Pattern.compile(
@@ -104,25 +106,13 @@ record PostgresSchemaReader(
   /** {@code oidArray} is null for all tables. */
   private DigestedSchema readSchema(
       boolean trustsStatistics, @Nullable String oidArray, boolean masksNonAscii) {
-    List<CommandResult> results =
-        executeCommands(
-            Command.of("BEGIN ISOLATION LEVEL REPEATABLE READ"),
-            Command.of(SchemaQueries.DATABASE),
-            Command.of(
-                SchemaQueries.TABLES,
-                Boolean.toString(trustsStatistics),
-                server.source(),
-                Boolean.toString(masksNonAscii),
-                oidArray),
-            Command.of(SchemaQueries.TYPES),
-            Command.of(SchemaQueries.COLLATIONS),
-            Command.of(SchemaQueries.CHILD_TABLES),
-            Command.of(ClockViews.VIEWS_SQL),
-            Command.of(SchemaQueries.TABLE_OIDS),
-            Command.of(SchemaQueries.FOREIGN_KEYS),
-            Command.of(ExtensionQueries.FUNCTIONS),
-            createDigestCommand(trustsStatistics),
-            Command.of("COMMIT"));
+    List<CommandResult> results;
+    int attemptCount = 0;
+    // An import that overlaps a table's replacement has neither table, which would free its name.
+    do {
+      results = readCatalog(trustsStatistics, oidArray, masksNonAscii);
+    } while (results.get(11).getFirstRow().getBoolean(0)
+        && ++attemptCount < MAX_IMPORT_ATTEMPT_COUNT);
     var clockViews = new ClockViews(parseRows(results.get(6), ClockViews.View.class));
     CommandResult.Row database = results.get(1).getFirstRow();
     var schema =
@@ -155,6 +145,29 @@ record PostgresSchemaReader(
                         .collect(Collectors.toSet()))
             && (oidArray != null || schema.tables().size() == schema.tableOids().size());
     return new DigestedSchema(schema, hasSameTables ? digest : SchemaDigest.UNKNOWN);
+  }
+
+  private List<CommandResult> readCatalog(
+      boolean trustsStatistics, @Nullable String oidArray, boolean masksNonAscii) {
+    return executeCommands(
+        Command.of("BEGIN ISOLATION LEVEL REPEATABLE READ"),
+        Command.of(SchemaQueries.DATABASE),
+        Command.of(
+            SchemaQueries.TABLES,
+            Boolean.toString(trustsStatistics),
+            server.source(),
+            Boolean.toString(masksNonAscii),
+            oidArray),
+        Command.of(SchemaQueries.TYPES),
+        Command.of(SchemaQueries.COLLATIONS),
+        Command.of(SchemaQueries.CHILD_TABLES),
+        Command.of(ClockViews.VIEWS_SQL),
+        Command.of(SchemaQueries.TABLE_OIDS),
+        Command.of(SchemaQueries.FOREIGN_KEYS),
+        Command.of(ExtensionQueries.FUNCTIONS),
+        createDigestCommand(trustsStatistics),
+        Command.of(SchemaQueries.HAS_DROPPED_TABLE),
+        Command.of("COMMIT"));
   }
 
   /** Returns an empty text if the server refuses the function. */

@@ -21,6 +21,17 @@ final class SchemaQueries {
         AND has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'SELECT')
       """;
 
+  /**
+   * Whether a table of the snapshot has been dropped since. {@link #READABLE_TABLES} omits it,
+   * because privileges are read from the latest catalog.
+   */
+  static final String HAS_DROPPED_TABLE =
+      """
+      SELECT EXISTS (SELECT FROM pg_class c
+        WHERE c.relkind IN ('r', 'p', 'v', 'm', 'f') AND c.oid >= 16384 AND c.relpersistence <> 't'
+          AND has_table_privilege(c.oid, 'SELECT') IS NULL)\
+      """;
+
   /** A {@link Column} from a row {@code a} like those of {@code pg_attribute}. */
   private static final String COLUMN =
       """
